@@ -1,5 +1,13 @@
 package com.sowatch.cli.tracker;
 
+import com.sowatch.launcher.PortBlock;
+import java.util.Map;
+import java.nio.channels.Channels;
+import com.sowatch.client.TitleWithdrawnException;
+import com.sowatch.client.Viewer;
+import com.sowatch.client.OpenTitle;
+import com.sowatch.admin.CatalogueEntry;
+import com.google.common.io.Closer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -16,7 +24,6 @@ import com.sowatch.server.publishing.PublishRequest;
 import com.sowatch.server.publishing.Publisher;
 import com.sowatch.source.TrackerTransport;
 import com.sowatch.source.runtime.SourceInterceptor;
-import com.sowatch.testing.ExpectedFailure;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -28,7 +35,6 @@ import java.util.List;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -94,50 +100,85 @@ class ReusedNameTest {
   @Test
   void titleWhoseIdEmptyTrackersHaveReusedReturnsWithItsServer(@TempDir Path directory)
       throws Exception {
-    checkRenumbering(directory, _ -> {});
-  }
-
-  @Test
-  @ExpectedFailure("reuse-3")
-  void withdrawalCoversTheOriginalIdOfARenumberedTitle(@TempDir Path directory) throws Exception {
-    checkRenumbering(
-        directory,
-        single -> {
-          single.runner.runCommand("policy", "withdraw-title", "film");
-          assertThatThrownBy(
-                  () -> single.client.locateTitle("film", 0, InetAddress.getLoopbackAddress()))
-              .hasMessageContaining("is withdrawn");
-        });
-  }
-
-  private static void checkRenumbering(Path directory, Consumer<SingleTracker> finalCheck)
-      throws Exception {
     try (var single = new SingleTracker(directory, false)) {
       publishFilm(single, "first");
       try (var _ = new SingleTrackerRoles(single).startServer()) {
-        await()
-            .atMost(TIMEOUT)
-            .until(() -> CatalogueFile.findHighestRecord(directory.resolve("content")).isPresent());
+        waitUntilServerHasStoredRecord(directory);
       }
-      single.stopTracker();
-      Files.move(directory.resolve("data"), directory.resolve("lost"));
-      single.startTracker();
-      single.waitUntilReady();
-      var episode = single.client.registerTitle(ControlFailureTest.createRegistration("episode"));
-      assertThat(episode.title().id()).isZero();
+      CatalogueEntry episode = reuseFirstId(single);
 
-      InetAddress viewer = InetAddress.getLoopbackAddress();
       try (var _ = new SingleTrackerRoles(single).startServer()) {
-        await()
-            .atMost(TIMEOUT)
-            .ignoreExceptions()
-            .until(() -> !single.client.locateTitle("film", viewer).servers().isEmpty());
+        waitUntilFilmIsServed(single);
 
         assertThat(single.client.getTitle("episode")).isEqualTo(episode);
-        assertThat(single.client.locateTitle("episode", viewer).servers()).isEmpty();
-        finalCheck.accept(single);
+        assertThat(single.client.locateTitle("episode", InetAddress.getLoopbackAddress()).servers()).isEmpty();
       }
     }
+  }
+
+  @Test
+  void withdrawalCoversTheOriginalIdOfARenumberedTitle(@TempDir Path directory) throws Exception {
+    try (var single = new SingleTracker(directory, false);
+        var resources = Closer.create()) {
+      publishFilm(single, "first");
+      var roles = new SingleTrackerRoles(single);
+      PortBlock accountPort = PortBlock.reserve();
+      resources.register(accountPort::close);
+      Map<String, String> overrides = Map.of("SOWATCH_ACCOUNT_LISTEN_ADDRESS", accountPort.getAddress(0).toString());
+      OpenTitle title;
+      try (var _ = roles.startServer();
+          var service = roles.startAccountService("", overrides)) {
+        var account = new HttpAccountClient(service.getUri());
+        Viewer viewer = Viewer.createBuilder(account, directory.resolve("viewer")).start();
+        resources.register(viewer::close);
+        title = viewer.openTitle("film");
+        assertThat(readFirstByte(title)).isEqualTo('f');
+        waitUntilServerHasStoredRecord(directory);
+      }
+      reuseFirstId(single);
+
+      try (var _ = roles.startServer();
+          var _ = roles.startAccountService("", overrides)) {
+        waitUntilFilmIsServed(single);
+        assertThat(readFirstByte(title)).isEqualTo('f');
+        single.runner.runCommand("policy", "withdraw-title", "film");
+
+        await()
+            .atMost(TIMEOUT)
+            .untilAsserted(() -> assertThatThrownBy(() -> readFirstByte(title)).isInstanceOf(TitleWithdrawnException.class));
+      }
+    }
+  }
+
+  private static int readFirstByte(OpenTitle title) throws IOException {
+    try (var stream = Channels.newInputStream(title.openChannel())) {
+      return stream.read();
+    }
+  }
+
+  private static void waitUntilServerHasStoredRecord(Path directory) {
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> CatalogueFile.findHighestRecord(directory.resolve("content")).isPresent());
+  }
+
+  /** Restarts the tracker with an empty directory, and registers "episode" as title 0. */
+  private static CatalogueEntry reuseFirstId(SingleTracker single) throws IOException {
+    single.stopTracker();
+    Files.move(single.directory.resolve("data"), single.directory.resolve("lost"));
+    single.startTracker();
+    single.waitUntilReady();
+    var episode = single.client.registerTitle(ControlFailureTest.createRegistration("episode"));
+    assertThat(episode.title().id()).isZero();
+    return episode;
+  }
+
+  private static void waitUntilFilmIsServed(SingleTracker single) {
+    InetAddress viewer = InetAddress.getLoopbackAddress();
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> !single.client.locateTitle("film", viewer).servers().isEmpty());
   }
 
   @Test

@@ -49,10 +49,14 @@ record SingleTrackerRoles(SingleTracker single) {
   }
 
   AccountService startAccountService(String extraConfig) throws IOException {
+    return startAccountService(extraConfig, Map.of());
+  }
+
+  AccountService startAccountService(String extraConfig, Map<String, String> overrides) throws IOException {
     runKeyCommand("account.keys", "keys", "account");
     Path file = writeConfig("account", "account_keys_file: account.keys\n" + extraConfig);
     return AccountService.start(
-        ConfigLoader.loadConfig(file, AccountConfig.ROLE, AccountConfig.class));
+        ConfigLoader.loadConfig(file, AccountConfig.ROLE, AccountConfig.class, overrides));
   }
 
   private void runKeyCommand(String outputName, String... command) {

@@ -167,6 +167,10 @@ public final class TitleRoutes {
             : (int) Routes.parseNumber("id", idText, 0, Limits.MAX_TITLE_ID);
     TitleRecord record = catalogue.findRecord(titleId);
     if (record == null || !record.entry().name().equals(name)) {
+      // A viewer may have opened the title under an id that another has taken since a loss.
+      record = catalogue.findUnavailableRenumberedRecord(name, titleId);
+    }
+    if (record == null) {
       throw Routes.describeUnknownTitle(name);
     }
     if (!record.isAvailable()) {

@@ -311,6 +311,15 @@ public final class Catalogue {
     return index.findRecord(titleId);
   }
 
+  /** Returns the withdrawn or deleted title of {@code name} that had {@code originalId}, or null. */
+  public @Nullable TitleRecord findUnavailableRenumberedRecord(String name, int originalId) {
+    return index.listRecords(name).stream()
+        .filter(record -> !record.isAvailable())
+        .filter(record -> ReusedIds.findOriginalId(record, store::getValue) == originalId)
+        .findFirst()
+        .orElse(null);
+  }
+
   public @Nullable String findName(int titleId) {
     return store.getValue(CatalogueEdit.NAME_PREFIX + titleId);
   }

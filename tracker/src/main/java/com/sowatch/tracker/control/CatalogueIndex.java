@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -53,6 +54,7 @@ final class CatalogueIndex {
   private final Set<Integer> replacedIds = new TreeSet<>();
   private final Set<Integer> unavailableIds = new HashSet<>();
   private final Map<Integer, Long> undoTimesNs = new HashMap<>();
+  private final Map<Integer, Integer> originalIdsById = new HashMap<>();
   private @Nullable Set<Integer> unavailableIdsCopy;
   private @Nullable TitleStateLog stateLog;
   private Set<Integer> policyWithdrawnIds = Set.of();
@@ -104,6 +106,12 @@ final class CatalogueIndex {
       unavailableIdsCopy = Set.copyOf(unavailableIds);
     }
     return unavailableIdsCopy;
+  }
+
+  /** Returns the ids that withdrawn and deleted titles had before {@link ReusedIds} changed them. */
+  synchronized Set<Integer> findUnavailableOriginalIds() {
+    applyChanges();
+    return Set.copyOf(Maps.filterKeys(originalIdsById, unavailableIds::contains).values());
   }
 
   synchronized TitleStateLog getStateLog() {
@@ -158,6 +166,7 @@ final class CatalogueIndex {
       idsByName.clear();
       replacedIds.clear();
       unavailableIds.clear();
+      originalIdsById.clear();
       unavailableIdsCopy = null;
       stateLog = null;
       checksum = 0;
@@ -170,6 +179,8 @@ final class CatalogueIndex {
         addRecord(Json.MAPPER.readValue(entry.value(), TitleRecord.class), entry.revision());
       } else if (entry.value() != null && entry.key().startsWith(ENTRY_PREFIX)) {
         addEntry(Json.MAPPER.readValue(entry.value(), CatalogueEntry.class), entry.revision());
+      } else if (entry.value() != null && entry.key().startsWith(ReusedIds.ORIGINAL_ID_PREFIX)) {
+        originalIdsById.put(parseTitleId(entry.key()), Integer.valueOf(entry.value()));
       }
     }
     page.entries().forEach(this::addHistory);
@@ -182,7 +193,7 @@ final class CatalogueIndex {
     boolean isPublication = key.startsWith(CatalogueEdit.PUBLICATION_PREFIX);
     Change previous =
         isPublication || key.startsWith(Catalogue.SERVED_PREFIX)
-            ? changesById.get(Integer.valueOf(key.substring(key.lastIndexOf('/') + 1)))
+            ? changesById.get(parseTitleId(key))
             : null;
     if (previous != null) {
       var change =
@@ -196,6 +207,10 @@ final class CatalogueIndex {
       changesById.put(change.titleId, change);
       publicationChecksum += change.publicationMs - previous.publicationMs;
     }
+  }
+
+  private static int parseTitleId(String key) {
+    return Integer.parseInt(key.substring(key.lastIndexOf('/') + 1));
   }
 
   private static Set<Integer> readPolicyWithdrawals(ControlTable.Page page, Set<Integer> previous) {

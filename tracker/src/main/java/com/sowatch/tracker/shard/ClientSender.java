@@ -27,6 +27,9 @@ abstract sealed class ClientSender implements Sender {
   private final long ticketKeyHigh;
   private final long ticketKeyLow;
 
+  /** Whether the exchange's pass is for one of {@link NodeState#ambiguousTitleIds}. */
+  boolean hasAmbiguousPass;
+
   private ClientSender(Credential credential, Endpoint origin) {
     Token token = credential.token();
     Endpoint address = Objects.requireNonNullElse(token.attestedAddress(), origin);

@@ -146,6 +146,7 @@ final class CodecThread {
         var sender =
             new DatagramSender(
                 request.getCredential(), origin, datagram.socket(), datagram.content().remaining());
+        sender.hasAmbiguousPass = node.isAmbiguous(request.getAccessPass());
         node.metrics.exchanges.incrementCount(request.getExchange().purpose());
         if (checkGrant(request, refusal -> sealReply(sender, refusal))) {
           requests.add(new Request(sender, request.getExchange(), receivedMs));

@@ -188,6 +188,14 @@ public final class DataPlane implements AutoCloseable {
     node.setTitleStates(log);
   }
 
+  /**
+   * Sets the ids that a withdrawn or deleted title had before another took them. Replies to their
+   * passes have {@link Reply#isCatalogueStale}, so viewers ask the account service by name.
+   */
+  public void setAmbiguousTitleIds(Set<Integer> titleIds) {
+    node.ambiguousTitleIds = titleIds;
+  }
+
   public void setKeyRing(KeyRing keyRing) {
     node.keyRing = keyRing;
   }

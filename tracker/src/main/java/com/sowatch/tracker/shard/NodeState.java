@@ -1,5 +1,7 @@
 package com.sowatch.tracker.shard;
 
+import com.sowatch.protocol.auth.AccessPass;
+import java.util.Set;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.runtime.LeaderHint;
 import com.sowatch.core.runtime.NodeContext;
@@ -25,6 +27,7 @@ final class NodeState {
   final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   volatile KeyRing keyRing;
   volatile TitleStateLog titleStates = new TitleStateLog(List.of());
+  volatile Set<Integer> ambiguousTitleIds = Set.of();
   volatile Map<Integer, List<Endpoint>> endpointsByNodeId = Map.of();
 
   /** From then on, the policy may lack a withdrawal. */
@@ -73,6 +76,10 @@ final class NodeState {
 
   Reply flagIfPolicyIsStale(Reply reply) {
     return isPolicyStale() ? reply.withStaleCatalogue() : reply;
+  }
+
+  boolean isAmbiguous(@Nullable AccessPass pass) {
+    return pass != null && ambiguousTitleIds.contains(pass.titleId());
   }
 
   boolean isPolicyStale() {
