@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.sowatch.admin.TitleRecord.State.AVAILABLE;
 import static com.sowatch.admin.TitleRecord.State.DELETED;
 import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
@@ -80,15 +81,15 @@ class MixedReleaseRestoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void writesAfterTheBackupAreReturned(boolean hasHistories, @TempDir Path directory) throws Exception {
+  @CsvSource({"true,''", "true,EE", "false,''", "false,EE"})
+  void writesAfterTheBackupAreReturned(boolean hasHistories, String extraChoices, @TempDir Path directory) throws Exception {
     keepsHistories = hasHistories;
     var random = new Random(Long.getLong("sowatch.restore.seed", 2));
     List<String> differences = new ArrayList<>();
     for (int round = 0; round < NAME_COUNT / NAMES_PER_ROUND; round++) {
       Map<String, List<String>> phasesByName = new TreeMap<>();
       for (int index = 0; index < NAMES_PER_ROUND; index++) {
-        String operations = drawEffectiveOperations(random, 3 + index % 5);
+        String operations = drawEffectiveOperations(random, 3 + index % 5, extraChoices);
         int[] ends = random.ints(2, 0, operations.length()).sorted().toArray();
         List<String> phases =
             List.of(
@@ -145,6 +146,29 @@ class MixedReleaseRestoreTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"w", "d"})
+  void untimedTitleOfAnEarlierLossPrecedesTheNextBackup(String decision, @TempDir Path directory)
+      throws Exception {
+    try (var lost = new MockControlGroup(directory);
+        var restored = new MockControlGroup(directory);
+        var restoredAgain = new MockControlGroup(directory)) {
+      MockControlGroup.Node node = lost.addNode();
+      runOperations(node, new UntimedWrites(node.store), "film", "P", 0);
+      ControlBackup backup = node.createBackup();
+      runOperations(node, new UntimedWrites(node.store), "film", "P", 1);
+      node = restored.addNode();
+      backup.restoreInto(node.store, node.createGuard(), true);
+      runOperation(node, "film", decision.charAt(0), 0);
+      MockControlGroup.Node target = restoredAgain.addNode();
+
+      node.createBackup().restoreInto(target.store, target.createGuard(), true);
+      returnRecords(target, followerRecords.values().stream().map(SignedTitleRecord::withoutHistory).toList());
+
+      assertThat(target.readStates("film")).hasSize(2).doesNotContain(AVAILABLE);
+    }
+  }
+
   /** A name's phases are its writes before the backup, until one follower stops, and after that. */
   private Set<String> findRestoreDifferences(
       Path directory,
@@ -183,14 +207,14 @@ class MixedReleaseRestoreTest {
    * Leaves out the writes that the earlier release would refuse or ignore. Adds the expiry of
    * replaced titles (e), and a repeated publication (r).
    */
-  private static String drawEffectiveOperations(Random random, int count) {
+  private static String drawEffectiveOperations(Random random, int count, String extraChoices) {
     var operations = new StringBuilder();
     TitleRecord.State state = DELETED;
     while (operations.length() < count) {
       String choices =
           switch (state) {
-            case AVAILABLE -> "ppPPwWWudDeEr";
-            case WITHDRAWN -> "ppPPuUUwdDeEr";
+            case AVAILABLE -> "ppPPwWWudDer" + extraChoices;
+            case WITHDRAWN -> "ppPPuUUwdDer" + extraChoices;
             case DELETED -> "pP";
           };
       char operation = choices.charAt(random.nextInt(choices.length()));
