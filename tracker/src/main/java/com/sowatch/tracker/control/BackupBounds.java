@@ -14,11 +14,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Earlier releases give every new title the version 0, so a backup's withdrawal or deletion would
+ * Earlier releases give every new title the version 0, so a backup's writes to its name would
  * outrank a later publication. An id that the backup had not assigned yet shows the real order.
  */
 final class BackupBounds {
-  /** By name, a {@link Bound}. Only names that have been withdrawn or deleted need one. */
+  /** By name, the {@link Bound} of the latest restored backup. */
   private static final String PREFIX = "titles/backup-bound/";
 
   /** A title from {@code minTitleId} on was published after {@code timeMs}. */
@@ -46,7 +46,7 @@ final class BackupBounds {
 
   /** Gives an untimed record the lowest version that follows the backup, if its title does. */
   static TitleRecord assignVersion(CatalogueEdit edit, TitleRecord record) {
-    if (record.version() > MAX_VERSION_INCREMENT || !record.isAvailable()) {
+    if (record.version() > MAX_VERSION_INCREMENT) {
       return record;
     }
     Bound bound = parseBound(edit.readValue(PREFIX + record.entry().name()));
@@ -64,16 +64,13 @@ final class BackupBounds {
   private static @Nullable Bound computeBound(
       ControlTable backup, String name, List<TitleRecord> records) {
     long timeMs =
-        findMaxTimeMs(
-            backup,
-            Stream.of(WITHDRAWAL_PREFIX, DELETION_PREFIX, RETURNED_PREFIX).map(key -> key + name));
-    if (timeMs == 0 && records.stream().allMatch(TitleRecord::isAvailable)) {
-      return null;
-    }
-    Stream<String> keys = records.stream().map(record -> PUBLICATION_PREFIX + record.getId());
-    timeMs = Math.max(timeMs, findMaxTimeMs(backup, keys));
+        Stream.concat(
+                Stream.of(WITHDRAWAL_PREFIX + name, DELETION_PREFIX + name, RETURNED_PREFIX + name),
+                records.stream().map(record -> PUBLICATION_PREFIX + record.getId()))
+            .mapToLong(key -> DecisionRestorer.parseTimeMs(backup.getEntry(key).value()))
+            .reduce(0, Math::max);
     timeMs = records.stream().mapToLong(TitleRecord::version).reduce(timeMs, Math::max);
-    return new Bound(timeMs, findMinNextId(backup));
+    return timeMs == 0 ? null : new Bound(timeMs, findMinNextId(backup));
   }
 
   /** The ids in the block that the next registration skips may be those of an earlier loss. */
@@ -83,11 +80,6 @@ final class BackupBounds {
             == ControlTable.getEpoch(backup.getRevision())
         ? nextId
         : nextId + TitleIdGaps.computeMinGapAfterLoss(nextId);
-  }
-
-  private static long findMaxTimeMs(ControlTable table, Stream<String> keys) {
-    return keys.mapToLong(key -> DecisionRestorer.parseTimeMs(table.getEntry(key).value()))
-        .reduce(0, Math::max);
   }
 
   private static long readNumber(ControlTable table, String key) {

@@ -58,8 +58,9 @@ final class DecisionRestorer {
     }
     restoreTitle(record);
     boolean hasNewDecision = copyDecisions(name, List.of(record));
-    edit.mergeRecord(record, hasDecisions(record));
-    if (hasNewDecision || known == null || record.isNewerThan(known)) {
+    TitleRecord timed = BackupBounds.assignVersion(edit, record);
+    edit.mergeRecord(timed, hasDecisions(timed));
+    if (hasNewDecision || known == null || timed.isNewerThan(known)) {
       reviveIfPublishedLater(record.getId());
       edit.reapplyDecisions(name, edit.listTitleIds(name));
     }

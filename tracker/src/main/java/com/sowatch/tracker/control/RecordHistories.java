@@ -50,7 +50,7 @@ final class RecordHistories {
   private static boolean mergeRecord(
       CatalogueEdit edit, TitleRecord record, @Nullable TitleHistory history) {
     boolean wasDeleted = isDeleted(edit, record.getId());
-    boolean isMerged = mergeHistory(edit, BackupBounds.assignVersion(edit, record), history);
+    boolean isMerged = mergeHistory(edit, record, history);
     if (!wasDeleted && isDeleted(edit, record.getId())) {
       edit.writeValue(RETURNED_DELETION_PREFIX + record.getId(), "");
     }
@@ -75,7 +75,7 @@ final class RecordHistories {
   private static boolean mergeHistory(
       CatalogueEdit edit, TitleRecord record, @Nullable TitleHistory history) {
     if (history == null) {
-      return edit.mergeRecord(record);
+      return edit.mergeRecord(BackupBounds.assignVersion(edit, record));
     }
     var backup = new ControlTable();
     mapFieldsToKeys(record)
