@@ -1,22 +1,20 @@
 package com.sowatch.cli.tracker;
 
-import com.sowatch.launcher.PortBlock;
-import java.util.Map;
-import java.nio.channels.Channels;
-import com.sowatch.client.TitleWithdrawnException;
-import com.sowatch.client.Viewer;
-import com.sowatch.client.OpenTitle;
-import com.sowatch.admin.CatalogueEntry;
-import com.google.common.io.Closer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.RegistrationBatch;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.client.HttpAccountClient;
+import com.sowatch.client.OpenTitle;
+import com.sowatch.client.TitleWithdrawnException;
+import com.sowatch.client.Viewer;
 import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.launcher.PortBlock;
 import com.sowatch.server.ContentServer;
 import com.sowatch.server.ServerConfig;
 import com.sowatch.server.catalogue.CatalogueFile;
@@ -27,11 +25,13 @@ import com.sowatch.source.runtime.SourceInterceptor;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -111,7 +111,8 @@ class ReusedNameTest {
         waitUntilFilmIsServed(single);
 
         assertThat(single.client.getTitle("episode")).isEqualTo(episode);
-        assertThat(single.client.locateTitle("episode", InetAddress.getLoopbackAddress()).servers()).isEmpty();
+        assertThat(single.client.locateTitle("episode", InetAddress.getLoopbackAddress()).servers())
+            .isEmpty();
       }
     }
   }
@@ -124,7 +125,8 @@ class ReusedNameTest {
       var roles = new SingleTrackerRoles(single);
       PortBlock accountPort = PortBlock.reserve();
       resources.register(accountPort::close);
-      Map<String, String> overrides = Map.of("SOWATCH_ACCOUNT_LISTEN_ADDRESS", accountPort.getAddress(0).toString());
+      Map<String, String> overrides =
+          Map.of("SOWATCH_ACCOUNT_LISTEN_ADDRESS", accountPort.getAddress(0).toString());
       OpenTitle title;
       try (var _ = roles.startServer();
           var service = roles.startAccountService("", overrides)) {
@@ -145,7 +147,9 @@ class ReusedNameTest {
 
         await()
             .atMost(TIMEOUT)
-            .untilAsserted(() -> assertThatThrownBy(() -> readFirstByte(title)).isInstanceOf(TitleWithdrawnException.class));
+            .untilAsserted(() ->
+                assertThatThrownBy(() -> readFirstByte(title))
+                    .isInstanceOf(TitleWithdrawnException.class));
       }
     }
   }

@@ -52,7 +52,8 @@ record SingleTrackerRoles(SingleTracker single) {
     return startAccountService(extraConfig, Map.of());
   }
 
-  AccountService startAccountService(String extraConfig, Map<String, String> overrides) throws IOException {
+  AccountService startAccountService(String extraConfig, Map<String, String> overrides)
+      throws IOException {
     runKeyCommand("account.keys", "keys", "account");
     Path file = writeConfig("account", "account_keys_file: account.keys\n" + extraConfig);
     return AccountService.start(

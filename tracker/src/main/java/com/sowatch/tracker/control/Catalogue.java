@@ -311,7 +311,9 @@ public final class Catalogue {
     return index.findRecord(titleId);
   }
 
-  /** Returns the withdrawn or deleted title of {@code name} that had {@code originalId}, or null. */
+  /**
+   * Returns the withdrawn or deleted title of {@code name} that had {@code originalId}, or null.
+   */
   public @Nullable TitleRecord findUnavailableRenumberedRecord(String name, int originalId) {
     return index.listRecords(name).stream()
         .filter(record -> !record.isAvailable())

@@ -108,7 +108,9 @@ final class CatalogueIndex {
     return unavailableIdsCopy;
   }
 
-  /** Returns the ids that withdrawn and deleted titles had before {@link ReusedIds} changed them. */
+  /**
+   * Returns the ids that withdrawn and deleted titles had before {@link ReusedIds} changed them.
+   */
   synchronized Set<Integer> findUnavailableOriginalIds() {
     applyChanges();
     return Set.copyOf(Maps.filterKeys(originalIdsById, unavailableIds::contains).values());

@@ -107,9 +107,11 @@ public final class ControlBackup {
   }
 
   private void restoreBounds(Catalogue catalogue) throws InterruptedException {
-    for (var batch : Iterables.partition(groupRecordsByName().entrySet(), RECORDS_PER_TRANSACTION)) {
+    for (var batch :
+        Iterables.partition(groupRecordsByName().entrySet(), RECORDS_PER_TRANSACTION)) {
       catalogue.runEdit(edit -> {
-        batch.forEach(each -> BackupBounds.restoreBound(edit, table, each.getKey(), each.getValue()));
+        batch.forEach(
+            each -> BackupBounds.restoreBound(edit, table, each.getKey(), each.getValue()));
         return true;
       });
     }

@@ -1,7 +1,5 @@
 package com.sowatch.tracker.shard;
 
-import com.sowatch.protocol.auth.AccessPass;
-import java.util.Set;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.runtime.LeaderHint;
 import com.sowatch.core.runtime.NodeContext;
@@ -9,10 +7,12 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

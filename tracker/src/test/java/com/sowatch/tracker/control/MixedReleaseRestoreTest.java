@@ -1,6 +1,5 @@
 package com.sowatch.tracker.control;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static com.sowatch.admin.TitleRecord.State.AVAILABLE;
 import static com.sowatch.admin.TitleRecord.State.DELETED;
 import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
@@ -29,6 +28,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random writes through trackers of this release and of ec8b68cd, which a restore must keep. */
@@ -82,7 +82,8 @@ class MixedReleaseRestoreTest {
 
   @ParameterizedTest
   @CsvSource({"true,''", "true,EE", "false,''", "false,EE"})
-  void writesAfterTheBackupAreReturned(boolean hasHistories, String extraChoices, @TempDir Path directory) throws Exception {
+  void writesAfterTheBackupAreReturned(
+      boolean hasHistories, String extraChoices, @TempDir Path directory) throws Exception {
     keepsHistories = hasHistories;
     var random = new Random(Long.getLong("sowatch.restore.seed", 2));
     List<String> differences = new ArrayList<>();
@@ -163,7 +164,9 @@ class MixedReleaseRestoreTest {
       MockControlGroup.Node target = restoredAgain.addNode();
 
       node.createBackup().restoreInto(target.store, target.createGuard(), true);
-      returnRecords(target, followerRecords.values().stream().map(SignedTitleRecord::withoutHistory).toList());
+      returnRecords(
+          target,
+          followerRecords.values().stream().map(SignedTitleRecord::withoutHistory).toList());
 
       assertThat(target.readStates("film")).hasSize(2).doesNotContain(AVAILABLE);
     }
