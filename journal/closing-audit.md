@@ -53,3 +53,8 @@ The last product change is 385bd1da. Since 96448f1f, only the lock of a server's
 | `flash-crowd` and `cost-change` in `sim` at scale 0.1 | 96448f1f | No violation, gate met |
 | The packet limit with a partition | 76f6ca4e | Passes |
 | Delivery cost of `homes-sample` and `mixed-bitrates` | 9f44aeeb | 23.7% and 96.7%; the documents have 24.1% and 96.6% for ec8b68cd |
+| `peak` and `mass-departure` in `sim` at scale 0.1; the packet limit with a kill | 96448f1f; 76f6ca4e | All pass |
+| Upgrades of trackers from both releases under writes; the demo on a fresh clone | 385bd1da | Pass |
+| `variants` of two CSV tables, two maps, two cost patches, two playlists, an MPD and a credential | 9f7b490e | None of 241 is misread; each refusal names its cause |
+
+A third model that wrote none of the code audited 385bd1da. Seeds 163001 to 163003 had 165,587 exchanges, 1,835 admin writes and no violation. It covers B1 to B5, C1, C2, C4 to C7, C9 to C14, A1, A7 and A8, and parts of others. Its playback run found [record-1](bugs/record-1.md).
