@@ -44,8 +44,13 @@ public final class ControlBackup {
   }
 
   ControlBackup(ControlTable table) {
+    this(table, new CatalogueIndex(table).listRecords());
+  }
+
+  /** {@code records} are the titles of {@code table} to restore: all or none of each name's. */
+  ControlBackup(ControlTable table, List<TitleRecord> records) {
     this.table = table;
-    records = new CatalogueIndex(table).listRecords();
+    this.records = records;
   }
 
   private static ControlTable loadTable(Path file) throws IOException {

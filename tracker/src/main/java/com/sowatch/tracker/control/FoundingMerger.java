@@ -1,8 +1,10 @@
 package com.sowatch.tracker.control;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import com.sowatch.protocol.Limits;
+import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationException;
 import java.time.Duration;
 import java.util.Collection;
@@ -29,6 +31,9 @@ final class FoundingMerger {
           "founding.status", Boolean.class, FoundingStatus.class, Duration.ofSeconds(2));
   private static final NodeRpc.Method<Merge, Boolean> SEAL =
       new NodeRpc.Method<>("founding.seal", Merge.class, Boolean.class, Duration.ofSeconds(3));
+  private static final NodeRpc.Method<Merge, Boolean> RELAY_SEAL =
+      new NodeRpc.Method<>(
+          "founding.relay-seal", Merge.class, Boolean.class, Duration.ofSeconds(4));
   private static final NodeRpc.Method<Merge, Boolean> DISCARD =
       new NodeRpc.Method<>("founding.discard", Merge.class, Boolean.class, Duration.ofSeconds(1));
 
@@ -41,7 +46,7 @@ final class FoundingMerger {
 
   private record FoundingStatus(
       @Nullable String foundingId,
-      boolean isLeader,
+      int leaderId,
       boolean isSealed,
       SecondFounding.Summary summary) {}
 
@@ -78,13 +83,15 @@ final class FoundingMerger {
         _ ->
             new FoundingStatus(
                 server.findFoundingId(),
-                server.isLeader(),
+                server.getLeaderId(),
                 store.getValue(ControlServer.SEAL_KEY) != null,
                 SecondFounding.Summary.fromTable(store.getCopy())));
     rpc.registerHandler(
         SEAL,
         merge ->
             merge.sourceId.equals(server.findFoundingId()) && server.sealTable(merge.targetId));
+    // The first cluster has no address of a leader that joined only the second.
+    rpc.registerHandler(RELAY_SEAL, merge -> rpc.callNode(server.getLeaderId(), SEAL, merge));
     rpc.registerHandler(
         DISCARD,
         merge -> {
@@ -107,12 +114,13 @@ final class FoundingMerger {
       if (otherId != null && !otherId.equals(ownId)) {
         mergeFounding(
             new Merge(otherId, ownId),
-            Maps.filterValues(statuses, status -> otherId.equals(status.foundingId)));
+            Maps.filterValues(statuses, status -> otherId.equals(status.foundingId)),
+            Sets.difference(Set.copyOf(nodeIds), statuses.keySet()));
       }
     }
   }
 
-  private void mergeFounding(Merge merge, Map<Integer, FoundingStatus> statuses)
+  private void mergeFounding(Merge merge, Map<Integer, FoundingStatus> statuses, Set<Integer> downIds)
       throws InterruptedException {
     for (FoundingStatus status : statuses.values()) {
       String ambiguity = status.summary.findAmbiguity(layout.getValue());
@@ -124,14 +132,23 @@ final class FoundingMerger {
     // A node can complete the merge only from a sealed copy.
     boolean isSealed = statuses.values().stream().allMatch(FoundingStatus::isSealed);
     Set<Integer> sourceIds =
-        Maps.filterValues(statuses, status -> isSealed || status.isLeader).keySet();
+        Maps.filterEntries(
+                statuses,
+                each -> {
+                  int leaderId = each.getValue().leaderId;
+                  // A follower stands in for a leader that this node cannot call.
+                  return isSealed
+                      || leaderId == each.getKey()
+                      || (leaderId != Replica.NO_LEADER && !statuses.containsKey(leaderId));
+                })
+            .keySet();
     if (!SecondFounding.isMerged(store, merge.sourceId)) {
       if (sourceIds.isEmpty() || !attempts.tryAcquire()) {
         return;
       }
       // A seal is final, so trackers without a quorum, such as leftovers, must not request one.
       store.confirmCopy();
-      sealFounding(sourceIds.iterator().next(), merge).mergeTable(store, layout.getValue());
+      sealFounding(sourceIds.iterator().next(), merge, downIds).mergeTable(store, layout.getValue());
     }
     if (isSealed || sourceIds.isEmpty()) {
       LOG.warn("nodes {} of a second founding must rejoin this cluster", statuses.keySet());
@@ -140,11 +157,11 @@ final class FoundingMerger {
   }
 
   /** Returns the founding's final table, or throws unless it can be merged. */
-  private SecondFounding sealFounding(int nodeId, Merge merge) throws InterruptedException {
-    SecondFounding founding = fetchMergeableFounding(nodeId);
+  private SecondFounding sealFounding(int nodeId, Merge merge, Set<Integer> downIds) throws InterruptedException {
+    SecondFounding founding = fetchMergeableFounding(nodeId, downIds);
     if (!founding.isSealedFor(store)) {
-      crossFoundingRpc.callNode(nodeId, SEAL, merge);
-      founding = fetchMergeableFounding(nodeId);
+      crossFoundingRpc.callNode(nodeId, RELAY_SEAL, merge);
+      founding = fetchMergeableFounding(nodeId, downIds);
     }
     if (!founding.isSealedFor(store)) {
       throw new ReplicationException("node " + nodeId + " has not sealed its control table");
@@ -152,8 +169,8 @@ final class FoundingMerger {
     return founding;
   }
 
-  private SecondFounding fetchMergeableFounding(int nodeId) throws InterruptedException {
-    var founding = new SecondFounding(ControlRecovery.fetchCopy(crossFoundingRpc, nodeId));
+  private SecondFounding fetchMergeableFounding(int nodeId, Set<Integer> downIds) throws InterruptedException {
+    var founding = new SecondFounding(ControlRecovery.fetchCopy(crossFoundingRpc, nodeId), downIds);
     founding.checkMerge(store, layout.getValue());
     return founding;
   }

@@ -19,11 +19,27 @@ final class RecordHistories {
 
   static TitleHistory signHistory(
       CatalogueIndex.Change change, ControlTable table, DocumentSigner signer) {
-    Map<String, String> values = new HashMap<>();
-    mapFieldsToKeys(change.record())
-        .forEach((field, key) -> values.compute(field, (_, _) -> table.getEntry(key).value()));
+    Map<String, String> values = readValues(change.record(), table);
     return new TitleHistory(
         change.publicationMs(), values, signer.signText(formatSignedText(change.record(), values)));
+  }
+
+  private static Map<String, String> readValues(TitleRecord record, ControlTable table) {
+    Map<String, String> values = new HashMap<>();
+    mapFieldsToKeys(record)
+        .forEach((field, key) -> values.compute(field, (_, _) -> table.getEntry(key).value()));
+    return values;
+  }
+
+  /** Merges a record of another founding's {@code table}, and returns the id that it has here. */
+  static int importRecord(CatalogueEdit edit, TitleRecord record, ControlTable table) {
+    var history = new TitleHistory(0, readValues(record, table), "");
+    if (mergeHistory(edit, record, history)) {
+      return record.getId();
+    }
+    TitleRecord renumbered = ReusedIds.assignNewId(edit, record);
+    mergeHistory(edit, renumbered, history);
+    return renumbered.getId();
   }
 
   /**

@@ -16,11 +16,17 @@ final class ReusedIds {
   /** Returns {@code record} with its new id, or null if its name was reused too. */
   static @Nullable TitleRecord renumberRecord(CatalogueEdit edit, TitleRecord record) {
     var registration = TitleRegistration.fromEntry(record.entry());
+    return findNewId(edit, registration, record.getId()) == null
+            && isNameReused(edit, registration.name())
+        ? null
+        : assignNewId(edit, record);
+  }
+
+  /** Returns {@code record} with its new id, which is the same in every call. */
+  static TitleRecord assignNewId(CatalogueEdit edit, TitleRecord record) {
+    var registration = TitleRegistration.fromEntry(record.entry());
     Integer titleId = findNewId(edit, registration, record.getId());
     if (titleId == null) {
-      if (isNameReused(edit, registration.name())) {
-        return null;
-      }
       titleId = edit.allocateId();
       edit.reserveIds(titleId); // Otherwise the merge would skip a block for each title.
       edit.writeValue(ORIGINAL_ID_PREFIX + titleId, Integer.toString(record.getId()));

@@ -1,20 +1,27 @@
 package com.sowatch.tracker.control;
 
+import com.google.common.collect.Lists;
+import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.admin.TitleRegistration;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Json;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.map.ControlMapCluster;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The control table of another founding. Where both foundings wrote to a title name, a policy lever
- * or a map source, the later write by the trackers' wall clocks wins.
+ * The control table of another founding. Where both foundings wrote to a title name, a policy lever,
+ * a node, a split or a map source, the later write by the trackers' wall clocks wins.
  */
 final class SecondFounding {
   static final String REFUSAL_PREFIX =
@@ -26,16 +33,18 @@ final class SecondFounding {
   private static final String STARTED_PREFIX = "control/merge-started/";
   private static final String MERGED_PREFIX = "control/merged/";
   private static final Set<String> MERGEABLE_CATEGORIES =
-      Set.of("titles", "policy", "maps", "map-reverts");
+      Set.of("titles", "policy", "maps", "map-reverts", "nodes", "shard-count", "splits");
 
   private final ControlTable table;
   private final CatalogueIndex index;
+  private final Set<Integer> downIds;
 
-  record Summary(List<Integer> memberIds, long epoch) {
+  record Summary(List<Integer> memberIds, List<Integer> controlIds, long epoch) {
     static Summary fromTable(ControlTable table) {
       Layout layout = ControlBackup.parseLayout(table);
       return new Summary(
           layout == null ? List.of() : layout.getMemberIds(),
+          layout == null ? List.of() : layout.getGroup(Layout.CONTROL_GROUP_ID).replicaIds(),
           ControlTable.getEpoch(table.getRevision()));
     }
 
@@ -44,16 +53,34 @@ final class SecondFounding {
       if (epoch > 0) {
         return "it was restored or recovered";
       }
-      // A proper subset, so that two foundings cannot each end the other.
+      // Neither condition can hold in both directions, so two foundings cannot each end the other.
       List<Integer> targetIds = targetLayout.getMemberIds();
-      return targetIds.containsAll(memberIds) && targetIds.size() > memberIds.size()
+      List<Integer> targetControlIds = targetLayout.getGroup(Layout.CONTROL_GROUP_ID).replicaIds();
+      boolean isProperSubset =
+          targetIds.containsAll(memberIds) && targetIds.size() > memberIds.size();
+      boolean dependsOnTarget =
+          containsMajority(targetIds, controlIds) && !containsMajority(memberIds, targetControlIds);
+      boolean hasRemovedMember =
+          memberIds.stream()
+              .anyMatch(id -> targetLayout.nodes().containsKey(id) && !targetIds.contains(id));
+      return isProperSubset || (dependsOnTarget && !hasRemovedMember)
           ? ""
           : "its members are " + memberIds;
+    }
+
+    private static boolean containsMajority(List<Integer> nodeIds, List<Integer> groupIds) {
+      return 2 * groupIds.stream().filter(nodeIds::contains).count() > groupIds.size();
     }
   }
 
   SecondFounding(ControlTable table) {
+    this(table, Set.of());
+  }
+
+  /** {@code downIds} are the first cluster's members that answer for neither founding. */
+  SecondFounding(ControlTable table, Set<Integer> downIds) {
     this.table = table;
+    this.downIds = downIds;
     index = new CatalogueIndex(table);
   }
 
@@ -79,13 +106,10 @@ final class SecondFounding {
           MERGEABLE_CATEGORIES.contains(subject.split("/", 2)[0]), "it has a write to " + subject);
     }
     // Once titles are being copied, a refusal would lose the rest, so the later publication wins.
-    boolean isStarted = target.getValue(STARTED_PREFIX + getId()) != null;
-    for (TitleRecord record : index.listRecords()) {
-      checkId(record, target.getCatalogueIndex());
-      if (!isStarted) {
-        checkName(record, target.getCatalogueIndex());
-      }
+    if (target.getValue(STARTED_PREFIX + getId()) == null) {
+      index.listRecords().forEach(record -> checkName(record, target));
     }
+    var _ = mergeLayout(target, targetLayout, titleId -> titleId);
   }
 
   /** Keeps later registrations from making {@link #checkMerge} fail. */
@@ -100,13 +124,13 @@ final class SecondFounding {
         });
   }
 
-  /** Commits the titles and the policy once, or throws as {@link #checkMerge} does. */
+  /** Commits the titles, the policy and the layout once, or throws as {@link #checkMerge} does. */
   void mergeTable(ControlStore target, Layout targetLayout) throws InterruptedException {
     if (isMerged(target, getId())) {
       return;
     }
     startMerge(target, targetLayout);
-    new ControlBackup(table).restoreTitles(target);
+    Map<Integer, Integer> mergedIds = mergeTitles(target);
     new Catalogue(target)
         .runEdit(edit -> {
           if (edit.readValue(MERGED_PREFIX + getId()) == null) {
@@ -114,6 +138,7 @@ final class SecondFounding {
             // Clients ignore a lower routing version than the second founding gave them.
             RoutingVersion.writeRestoredVersion(
                 edit.getDraft(), target.getCopy(), table, System.currentTimeMillis());
+            writeLayout(edit, target, titleId -> mergedIds.getOrDefault(titleId, titleId));
             edit.writeValue(MERGED_PREFIX + getId(), "");
             if (!listSubjects("maps/").isEmpty()) {
               long expiryMs = System.currentTimeMillis() + MAP_MERGE_TIMEOUT_MS;
@@ -123,6 +148,61 @@ final class SecondFounding {
           }
           return true;
         });
+  }
+
+  /**
+   * A title whose id the first cluster has given to another gets a new one, as if a follower had
+   * returned it. Returns the merged ids of the titles under such names, by their ids here.
+   */
+  private Map<Integer, Integer> mergeTitles(ControlStore target) throws InterruptedException {
+    Set<String> collidingNames =
+        index.listRecords().stream()
+            .filter(record -> {
+              TitleRecord known = target.getCatalogueIndex().findRecord(record.getId());
+              return known != null && !known.entry().equals(record.entry());
+            })
+            .map(record -> record.entry().name())
+            .collect(Collectors.toSet());
+    Map<Boolean, List<TitleRecord>> recordsByCollision =
+        index.listRecords().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    record -> collidingNames.contains(record.entry().name())));
+    new ControlBackup(table, Objects.requireNonNull(recordsByCollision.get(false)))
+        .restoreTitles(target);
+    Map<Integer, Integer> mergedIds = new HashMap<>();
+    for (List<TitleRecord> batch :
+        Lists.partition(
+            Objects.requireNonNull(recordsByCollision.get(true)),
+            SignedTitleRecord.MAX_BATCH_SIZE)) {
+      new Catalogue(target)
+          .runEdit(edit -> {
+            for (TitleRecord record : batch) {
+              mergedIds.put(record.getId(), RecordHistories.importRecord(edit, record, table));
+            }
+            return true;
+          });
+    }
+    return mergedIds;
+  }
+
+  private void writeLayout(CatalogueEdit edit, ControlStore target, IntUnaryOperator mergedIds) {
+    Layout layout = Json.MAPPER.readValue(edit.readValue(ControlPlane.LAYOUT_KEY), Layout.class);
+    Layout merged = mergeLayout(target, layout, mergedIds);
+    edit.writeValue(ControlPlane.LAYOUT_KEY, Json.toText(merged));
+    if (!merged.splits().equals(layout.splits())) {
+      SplitRealigner.requestRealignment(edit.getDraft());
+    }
+  }
+
+  private Layout mergeLayout(ControlStore target, Layout layout, IntUnaryOperator mergedIds) {
+    Layout own = ControlBackup.parseLayout(table);
+    if (own == null) {
+      return layout;
+    }
+    var merger = new LayoutMerger(table, own, target.getCopy());
+    return merger.mergeSplits(
+        merger.mergeNodes(merger.mergeShardCount(layout, downIds)), mergedIds);
   }
 
   private void writeMinMapVersion(CatalogueEdit edit) {
@@ -183,23 +263,28 @@ final class SecondFounding {
         .toList();
   }
 
-  private void checkId(TitleRecord record, CatalogueIndex target) {
-    TitleRecord known = target.findRecord(record.getId());
-    checkCondition(
-        known == null || known.entry().equals(record.entry()),
-        "both use title id " + record.getId());
-  }
-
-  private void checkName(TitleRecord record, CatalogueIndex target) {
+  private void checkName(TitleRecord record, ControlStore target) {
     // Without a common title, nobody has asked for one content to replace, and so delete, another.
-    List<TitleRecord> rivals = target.listRecords(record.entry().name());
-    if (record.isCurrent() && rivals.stream().allMatch(r -> index.findRecord(r.getId()) == null)) {
+    List<TitleRecord> rivals = target.getCatalogueIndex().listRecords(record.entry().name());
+    if (record.isCurrent() && rivals.stream().noneMatch(rival -> containsTitle(rival, target))) {
       checkCondition(
           rivals.stream()
               .filter(TitleRecord::isCurrent)
               .allMatch(r -> r.entry().manifestDigest().equals(record.entry().manifestDigest())),
           "they disagree on title \"" + record.entry().name() + "\"");
     }
+  }
+
+  /** Either founding may have renumbered a title that a follower brought from the other. */
+  private boolean containsTitle(TitleRecord other, ControlStore target) {
+    int originalId = ReusedIds.findOriginalId(other, target::getValue);
+    var registration = TitleRegistration.fromEntry(other.entry());
+    return index.listRecords(registration.name()).stream()
+        .filter(record -> TitleRegistration.fromEntry(record.entry()).equals(registration))
+        .anyMatch(record ->
+            record.getId() == other.getId()
+                || ReusedIds.findOriginalId(record, key -> table.getEntry(key).value())
+                    == originalId);
   }
 
   private static void checkCondition(boolean isMet, String cause) {

@@ -36,6 +36,7 @@ class SecondFoundingTest extends ModelCluster {
     foundCluster(3, 1);
     secondGroup.writeValue(ControlPlane.LAYOUT_KEY, Json.toText(layout));
     foundCluster(5, 1);
+    firstGroup.writeValue(ControlPlane.LAYOUT_KEY, Json.toText(layout));
     first = firstGroup.addNode();
     second = secondGroup.addNode();
     second.returnRecord(TitleRecord.fromEntry(first.publishTitle("film", 1)));
@@ -95,7 +96,7 @@ class SecondFoundingTest extends ModelCluster {
 
   @Test
   @ExpectedFailure("control-1")
-  void mergeKeepsTitleOfFoundersWithoutCommonZone() throws Exception {
+  void mergeKeepsTitleIdOfFoundersWithoutZones() throws Exception {
     try (var group = new MockControlGroup(directory)) {
       group.writeValue(
           ControlPlane.LAYOUT_KEY, secondGroup.table.getEntry(ControlPlane.LAYOUT_KEY).value());
@@ -174,21 +175,11 @@ class SecondFoundingTest extends ModelCluster {
   }
 
   @Test
-  void sharedIdIsRefused() throws Exception {
-    int titleId = first.publishTitle("series", 2).title().id();
-    second.returnRecord(
-        TitleRecord.fromEntry(
-            MockControlGroup.createRegistration("other", 3).createEntry(titleId)));
-
-    assertMergeIsRefused("both use title id " + titleId);
-  }
-
-  @Test
-  void changeOfLayoutIsRefused() throws Exception {
+  void unknownWriteIsRefused() throws Exception {
     WriteGuard guard = second.createGuard();
-    second.store.runTransaction(draft -> draft.claimSubject(guard, "shard-count"));
+    second.store.runTransaction(draft -> draft.claimSubject(guard, "future"));
 
-    assertMergeIsRefused("it has a write to shard-count");
+    assertMergeIsRefused("it has a write to future");
   }
 
   @Test
