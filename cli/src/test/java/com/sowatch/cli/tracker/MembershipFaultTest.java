@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.ClusterStatus;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
@@ -135,6 +136,34 @@ class MembershipFaultTest {
         assertThat(client.listTitles()).containsExactly(first, second);
       }
     }
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  @Tag(ZONES_TAG)
+  void secondFoundingRejoinsFirstWithItsLayout() throws Exception {
+    cluster.addTracker();
+    cluster.addTracker();
+    waitForTrackers(5);
+    var runner = CommandRunner.forCluster(cluster);
+    runner.runCommand("shard", "grow", 2);
+    waitForTrackers(5);
+    restartFoundersEmpty();
+    waitForTrackers(3);
+    cluster.getAdminClient().registerTitle(createRegistration("second"));
+    runner.runCommand("shard", "grow", 3);
+    waitForTrackers(3);
+    runner.runCommand("title", "split", "second", "--partitions", 2);
+    runner.runCommand("node", "drain", 2);
+
+    cluster.getTracker(4).start();
+    cluster.getTracker(5).start();
+
+    waitForTrackers(5);
+    ClusterStatus status = cluster.waitUntilReady();
+    assertThat(status.groups()).hasSize(4);
+    assertThat(status.nodes().get(1).state()).isEqualTo("draining");
+    assertThat(status.hotTitles()).singleElement().matches(title -> title.partitionCount() == 2);
   }
 
   @Test

@@ -120,7 +120,8 @@ final class FoundingMerger {
     }
   }
 
-  private void mergeFounding(Merge merge, Map<Integer, FoundingStatus> statuses, Set<Integer> downIds)
+  private void mergeFounding(
+      Merge merge, Map<Integer, FoundingStatus> statuses, Set<Integer> downIds)
       throws InterruptedException {
     for (FoundingStatus status : statuses.values()) {
       String ambiguity = status.summary.findAmbiguity(layout.getValue());
@@ -148,7 +149,8 @@ final class FoundingMerger {
       }
       // A seal is final, so trackers without a quorum, such as leftovers, must not request one.
       store.confirmCopy();
-      sealFounding(sourceIds.iterator().next(), merge, downIds).mergeTable(store, layout.getValue());
+      sealFounding(sourceIds.iterator().next(), merge, downIds)
+          .mergeTable(store, layout.getValue());
     }
     if (isSealed || sourceIds.isEmpty()) {
       LOG.warn("nodes {} of a second founding must rejoin this cluster", statuses.keySet());
@@ -157,7 +159,8 @@ final class FoundingMerger {
   }
 
   /** Returns the founding's final table, or throws unless it can be merged. */
-  private SecondFounding sealFounding(int nodeId, Merge merge, Set<Integer> downIds) throws InterruptedException {
+  private SecondFounding sealFounding(int nodeId, Merge merge, Set<Integer> downIds)
+      throws InterruptedException {
     SecondFounding founding = fetchMergeableFounding(nodeId, downIds);
     if (!founding.isSealedFor(store)) {
       crossFoundingRpc.callNode(nodeId, RELAY_SEAL, merge);
@@ -169,7 +172,8 @@ final class FoundingMerger {
     return founding;
   }
 
-  private SecondFounding fetchMergeableFounding(int nodeId, Set<Integer> downIds) throws InterruptedException {
+  private SecondFounding fetchMergeableFounding(int nodeId, Set<Integer> downIds)
+      throws InterruptedException {
     var founding = new SecondFounding(ControlRecovery.fetchCopy(crossFoundingRpc, nodeId), downIds);
     founding.checkMerge(store, layout.getValue());
     return founding;

@@ -20,8 +20,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The control table of another founding. Where both foundings wrote to a title name, a policy lever,
- * a node, a split or a map source, the later write by the trackers' wall clocks wins.
+ * The control table of another founding. Where both foundings wrote to a title name, a policy
+ * lever, a node, a split or a map source, the later write by the trackers' wall clocks wins.
  */
 final class SecondFounding {
   static final String REFUSAL_PREFIX =
@@ -157,10 +157,7 @@ final class SecondFounding {
   private Map<Integer, Integer> mergeTitles(ControlStore target) throws InterruptedException {
     Set<String> collidingNames =
         index.listRecords().stream()
-            .filter(record -> {
-              TitleRecord known = target.getCatalogueIndex().findRecord(record.getId());
-              return known != null && !known.entry().equals(record.entry());
-            })
+            .filter(record -> hasCollision(record, target))
             .map(record -> record.entry().name())
             .collect(Collectors.toSet());
     Map<Boolean, List<TitleRecord>> recordsByCollision =
@@ -184,6 +181,13 @@ final class SecondFounding {
           });
     }
     return mergedIds;
+  }
+
+  /** Includes an earlier collision, after which servers may have renamed the title's file. */
+  private boolean hasCollision(TitleRecord record, ControlStore target) {
+    TitleRecord known = target.getCatalogueIndex().findRecord(record.getId());
+    return (known != null && !known.entry().equals(record.entry()))
+        || table.getEntry(ReusedIds.ORIGINAL_ID_PREFIX + record.getId()).value() != null;
   }
 
   private void writeLayout(CatalogueEdit edit, ControlStore target, IntUnaryOperator mergedIds) {

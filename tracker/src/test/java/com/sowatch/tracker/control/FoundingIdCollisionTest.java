@@ -109,8 +109,25 @@ class FoundingIdCollisionTest extends ModelCluster {
     assertThat(first.readStates("series")).containsExactly(AVAILABLE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nameGoesToTheIdUnderWhichServersFindTheFile(boolean isNewIdUsed) throws Exception {
+    first.publishTitle("film", 1);
+    second.publishTitle("series", 2);
+    second.catalogue.mergeRecords(readRecords(first), signer);
+    if (isNewIdUsed) {
+      first.publishTitle("show", 3);
+    }
+
+    mergeFoundings(first, second);
+
+    int titleId = first.catalogue.findTitle("film").title().id();
+    assertThat(first.store.getValue(ReusedIds.ORIGINAL_ID_PREFIX + titleId))
+        .isEqualTo(isNewIdUsed ? "1" : "0");
+  }
+
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 10));
+    return IntStream.range(0, 10);
   }
 
   @ParameterizedTest
