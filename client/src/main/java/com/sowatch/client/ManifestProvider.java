@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Supplies verified manifests. Thread-safe; it blocks, so never call it on the event loop. */
 final class ManifestProvider {
@@ -33,12 +34,30 @@ final class ManifestProvider {
 
   /** Returns the descriptor's manifest from the cache, or fetches and stores it. */
   Manifest loadManifest(TitleDescriptor descriptor) throws IOException {
+    return loadManifest(() -> descriptor, () -> {});
+  }
+
+  /** Also asks the servers of the descriptors that {@code grant} gets meanwhile. */
+  Manifest loadManifest(TitleGrant grant) throws IOException {
+    try {
+      return loadManifest(grant::getDescriptor, grant::requestUrgentRenewal);
+    } catch (IOException e) {
+      grant.checkNotWithdrawn();
+      throw e;
+    }
+  }
+
+  private Manifest loadManifest(
+      Supplier<TitleDescriptor> descriptorSupplier, Runnable renewalRequester) throws IOException {
+    TitleDescriptor descriptor = descriptorSupplier.get();
     int titleId = descriptor.title().id();
     Manifest cached = cache.findManifest(titleId);
     if (cached != null && descriptor.matchesManifest(cached)) {
       return cached;
     }
-    var fetcher = new ManifestFetcher(eventLoop, downloader::startDownload, descriptor);
+    var fetcher =
+        new ManifestFetcher(
+            eventLoop, downloader::startDownload, descriptorSupplier, renewalRequester);
     CompletableFuture<Manifest> fetch = fetcher.fetchManifest();
     runningFetches.put(fetcher, fetch);
     try {

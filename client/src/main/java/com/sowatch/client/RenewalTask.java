@@ -50,7 +50,7 @@ abstract class RenewalTask implements AutoCloseable {
   abstract void renew() throws IOException;
 
   final synchronized void startThread() {
-    if (!isClosed) {
+    if (!isClosed && thread == null) {
       thread = DaemonThreads.start("sowatch-renewal", this::renewUntilClosed);
     }
   }

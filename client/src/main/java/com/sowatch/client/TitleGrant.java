@@ -56,6 +56,7 @@ final class TitleGrant extends RenewalTask {
   private volatile boolean isWithdrawn;
   private Runnable descriptorListener = () -> {};
   private Runnable withdrawalListener = () -> {};
+  private boolean isRenewed;
   private long fetchedMs;
   private long expiryMs;
   private long dueMs;
@@ -109,13 +110,15 @@ final class TitleGrant extends RenewalTask {
     return pass;
   }
 
-  /** The listeners must not block. */
+  /** The listeners must not block. They also learn of a renewal or withdrawal before the call. */
   synchronized void startRenewals(Runnable onRenewed, Runnable onWithdrawn) {
     descriptorListener = onRenewed;
     withdrawalListener = onWithdrawn;
     startThread();
     if (isWithdrawn) {
       onWithdrawn.run();
+    } else if (isRenewed) {
+      onRenewed.run();
     }
   }
 
@@ -290,6 +293,7 @@ final class TitleGrant extends RenewalTask {
     synchronized (this) {
       pass = parsePass(renewed);
       descriptor = renewed;
+      isRenewed = true;
       lastFailure = null;
       if (renewed.stateVersion() > staleVersion) {
         staleWithdrawalMs = Long.MAX_VALUE;

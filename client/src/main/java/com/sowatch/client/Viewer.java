@@ -6,7 +6,7 @@ import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.StateDirectory;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.auth.Credential;
-import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
@@ -105,11 +105,8 @@ public final class Viewer implements AutoCloseable {
       throw new IllegalStateException("the viewer is closed");
     }
     TitleGrant grant = fetchGrant(name);
-    TitleDescriptor descriptor = grant.getDescriptor();
     closeTitle();
-    var title =
-        new OpenTitle(
-            session, grant, session.getManifests().loadManifest(descriptor), options.readTimeout);
+    var title = new OpenTitle(session, grant, loadManifest(grant), options.readTimeout);
     // The first exchange says whether the viewer has QUIC, which has usually loaded by now.
     network.quic().join();
     session.joinTitle(title, buildSettings(), start, network.identity().join().getFingerprint());
@@ -188,6 +185,19 @@ public final class Viewer implements AutoCloseable {
         throw cause;
       }
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    }
+  }
+
+  /** Starts the renewals of {@code grant}, and closes it after a failure. */
+  private Manifest loadManifest(TitleGrant grant) throws IOException {
+    grant.startThread();
+    try {
+      Manifest manifest = session.getManifests().loadManifest(grant);
+      grant.checkNotWithdrawn();
+      return manifest;
+    } catch (IOException | RuntimeException e) {
+      grant.close();
+      throw e;
     }
   }
 

@@ -11,7 +11,6 @@ import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.server.ContentServer;
 import com.sowatch.server.account.AccountService;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +26,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class StaleDescriptorTest {
   @Test
-  @ExpectedFailure("record-1")
   void titleOpensIfOnlyTheFirstDescriptorLacksALiveServer(@TempDir Path directory)
       throws Exception {
     try (var single = new SingleTracker(directory, false);

@@ -13,18 +13,22 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a manifest from the descriptor's servers. It asks one more server at every failure, at a
  * rising rate while all are silent, and at a falling rate while bytes arrive, in case another is
- * faster. Downloads share the downlink, so those that cannot finish first are cancelled.
+ * faster. Downloads share the downlink, so those that cannot finish first are cancelled. A
+ * descriptor may lack a live server, so it is renewed while none of its servers delivers.
  */
 public final class ManifestFetcher {
   /** Counts from the request to the last server, and from the last progress. */
@@ -39,14 +43,22 @@ public final class ManifestFetcher {
   /** After this much of a pause, a cancelled server is asked as soon as a new one would be. */
   private static final int PAUSE_MS = 2_000;
 
+  /** An ordinary download has begun by then, and causes no request to the account service. */
+  private static final int RENEWAL_DELAY_MS = 2_000;
+
+  /** The time for two renewals after the last failure, since the first may come from a cache. */
+  private static final int RENEWAL_TIMEOUT_MS = 5_000;
+
   private static final int RATE_WINDOW_MS = 500;
   private static final int MAX_COMPARISON_SPACING_MS = 4_000;
   private static final int REPEAT_SPACING_MS = 8_000;
 
   private final EventLoop eventLoop;
   private final Consumer<Download> downloader;
-  private final TitleDescriptor descriptor;
-  private final Queue<ServerAddress> unaskedServers;
+  private final Supplier<TitleDescriptor> descriptorSupplier;
+  private final Runnable renewalRequester;
+  private final Set<ServerAddress> knownServers = new HashSet<>();
+  private final Queue<ServerAddress> unaskedServers = new ArrayDeque<>();
 
   /** Asked again after the others, since the download that was ahead may slow down or fail. */
   private final Queue<ServerAddress> cancelledServers = new ArrayDeque<>();
@@ -54,21 +66,36 @@ public final class ManifestFetcher {
   private final List<Attempt> attempts = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
   private final CompletableFuture<Manifest> result = new CompletableFuture<>();
+  private final long startMs;
+  private TitleDescriptor descriptor;
   private @Nullable Future<?> timer;
   private int requestCount;
   private int comparisonSpacingMs = RequestPace.MAX_SPACING_MS;
   private long uncountedBytes;
   private long lastRequestMs;
+  private long lastFailureMs;
   private long lastProgressMs = Long.MIN_VALUE;
   private long windowEndMs = Long.MIN_VALUE;
 
-  /** {@code downloader} starts a download, as {@link Downloader#startDownload} does. */
+  /**
+   * Creates a fetcher. None of the callbacks may block.
+   *
+   * @param downloader starts a download, as {@link Downloader#startDownload} does
+   * @param descriptorSupplier returns the latest descriptor, always of the same title
+   * @param renewalRequester asks for a newer descriptor, and must limit the rate of requests
+   */
   public ManifestFetcher(
-      EventLoop eventLoop, Consumer<Download> downloader, TitleDescriptor descriptor) {
+      EventLoop eventLoop,
+      Consumer<Download> downloader,
+      Supplier<TitleDescriptor> descriptorSupplier,
+      Runnable renewalRequester) {
     this.eventLoop = eventLoop;
     this.downloader = downloader;
-    this.descriptor = descriptor;
-    unaskedServers = new ArrayDeque<>(descriptor.servers());
+    this.descriptorSupplier = descriptorSupplier;
+    this.renewalRequester = renewalRequester;
+    descriptor = descriptorSupplier.get();
+    startMs = readClockMs();
+    lastFailureMs = startMs;
   }
 
   /**
@@ -91,12 +118,17 @@ public final class ManifestFetcher {
     if (result.isDone()) {
       return;
     }
-    long nowMs = TimeUnit.NANOSECONDS.toMillis(eventLoop.ticker().nanoTime());
+    long nowMs = readClockMs();
     measureProgress(nowMs);
     boolean isReceiving = isReceiving(nowMs);
+    refreshServers(isReceiving, nowMs);
     Queue<ServerAddress> candidates = unaskedServers.isEmpty() ? cancelledServers : unaskedServers;
     if (candidates.isEmpty()) {
-      if (attempts.isEmpty() || nowMs >= Math.max(lastRequestMs, lastProgressMs) + TIMEOUT_MS) {
+      long deadlineMs =
+          attempts.isEmpty()
+              ? lastFailureMs + RENEWAL_TIMEOUT_MS
+              : Math.max(lastRequestMs, lastProgressMs) + TIMEOUT_MS;
+      if (nowMs >= deadlineMs) {
         fail();
         return;
       }
@@ -118,13 +150,27 @@ public final class ManifestFetcher {
     timer = eventLoop.schedule(() -> pollDownloads(false), nextMs - nowMs, TimeUnit.MILLISECONDS);
   }
 
+  private long readClockMs() {
+    return TimeUnit.NANOSECONDS.toMillis(eventLoop.ticker().nanoTime());
+  }
+
+  private void refreshServers(boolean isReceiving, long nowMs) {
+    descriptor = descriptorSupplier.get();
+    if (unaskedServers.isEmpty()) {
+      descriptor.servers().stream().filter(knownServers::add).forEach(unaskedServers::add);
+    }
+    if (unaskedServers.isEmpty() && !isReceiving && nowMs >= startMs + RENEWAL_DELAY_MS) {
+      renewalRequester.run();
+    }
+  }
+
   private boolean isReceiving(long nowMs) {
     return nowMs < lastProgressMs + STALL_MS && attempts.stream().anyMatch(Attempt::hasBegun);
   }
 
   private long computeNextRequestMs(boolean isReceiving) {
     if (!isReceiving) {
-      return lastRequestMs + RequestPace.computeSpacingMs(requestCount);
+      return lastRequestMs + RequestPace.computeSpacingMs(Math.max(1, requestCount));
     }
     int repeatSpacingMs =
         Numbers.clamp(
@@ -174,6 +220,7 @@ public final class ManifestFetcher {
       cause = String.valueOf(e.getMessage());
     }
     attempts.remove(attempt);
+    lastFailureMs = readClockMs();
     failures.add(attempt.server.endpoint() + " " + cause);
     pollDownloads(true);
   }
@@ -183,10 +230,7 @@ public final class ManifestFetcher {
         new IOException(
             "none of the %d servers of title %d supplied its manifest; %d timed out; failures: %s"
                 .formatted(
-                    descriptor.servers().size(),
-                    descriptor.title().id(),
-                    attempts.size(),
-                    failures)));
+                    knownServers.size(), descriptor.title().id(), attempts.size(), failures)));
   }
 
   /** A running download from one server. */

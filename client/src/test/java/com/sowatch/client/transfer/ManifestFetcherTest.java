@@ -35,6 +35,9 @@ class ManifestFetcherTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final Map<Download, Integer> startMsByDownload = new LinkedHashMap<>();
   private CompletableFuture<Manifest> result;
+  private TitleDescriptor descriptor;
+  private TitleDescriptor renewedDescriptor;
+  private int renewalCount;
   private int nowMs;
   private int downlinkBytesPerMs = 250;
   private int firstByteMs = 50;
@@ -116,19 +119,68 @@ class ManifestFetcherTest {
     assertThat(listRunningDownloads()).isEmpty();
   }
 
-  private void startFetch(int serverCount) {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void serverOfARenewedDescriptorIsAsked(boolean isDisconnected) {
+    bytesPerStepByServer = server -> server == 0 ? 0 : Integer.MAX_VALUE;
+    startFetch(1);
+    runUntil(100);
+    if (isDisconnected) {
+      listRunningDownloads().get(0).end(FailureKind.UNREACHABLE);
+    }
+    runUntil(4_000);
+
+    renewedDescriptor = createDescriptor(2);
+    runUntil(14_000);
+
+    assertThat(result).isCompleted();
+  }
+
+  @Test
+  void renewalsWithoutANewServerDoNotExtendTheFetch() {
+    startFetch(1);
+    runUntil(100);
+
+    listRunningDownloads().get(0).end(FailureKind.UNREACHABLE);
+    runUntil(6_000);
+
+    assertThat(renewalCount).isPositive();
+    assertThat(result).isCompletedExceptionally();
+    assertThat(startMsByDownload).hasSize(1);
+  }
+
+  @Test
+  void progressingDownloadRequestsNoRenewal() {
+    startFetch(1);
+    runUntil(10_000);
+
+    assertThat(result).isCompleted();
+    assertThat(renewalCount).isZero();
+  }
+
+  private static TitleDescriptor createDescriptor(int serverCount) {
     List<ServerAddress> servers =
         IntStream.range(0, serverCount)
             .mapToObj(id -> new ServerAddress(id, createEndpoint(id), MockServers.FINGERPRINT))
             .toList();
     var trackers = new TrackerDirectory(1, List.of(List.of(createEndpoint(0))));
-    var descriptor =
-        new TitleDescriptor(
-            "film", TITLE, MANIFEST.getDigest(), trackers, List.of(), servers, "pass");
+    return new TitleDescriptor(
+        "film", TITLE, MANIFEST.getDigest(), trackers, List.of(), servers, "pass");
+  }
+
+  private void startFetch(int serverCount) {
+    descriptor = createDescriptor(serverCount);
+    renewedDescriptor = descriptor;
     channel.freezeTime();
     result =
         new ManifestFetcher(
-                channel.eventLoop(), download -> startMsByDownload.put(download, nowMs), descriptor)
+                channel.eventLoop(),
+                download -> startMsByDownload.put(download, nowMs),
+                () -> descriptor,
+                () -> {
+                  renewalCount++;
+                  descriptor = renewedDescriptor;
+                })
             .fetchManifest();
   }
 
