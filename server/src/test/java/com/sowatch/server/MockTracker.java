@@ -49,6 +49,7 @@ public final class MockTracker implements AutoCloseable {
   public volatile boolean isDown;
   public final Map<Integer, TitleHistory> historiesById = new ConcurrentSkipListMap<>();
   public volatile Integer servedId;
+  public volatile int serverId = 1;
   public volatile int serverPort = 1;
   public volatile Runnable returnListener = () -> {};
 
@@ -174,7 +175,7 @@ public final class MockTracker implements AutoCloseable {
             new TrackerDirectory(1, List.of(List.of(address))),
             unreportedIds.contains(record.getId())
                 ? List.of()
-                : List.of(new ServerAddress(1, address)),
+                : List.of(new ServerAddress(serverId, address)),
             record.version(),
             servedId));
   }

@@ -95,7 +95,7 @@ final class LocationCache implements AutoCloseable {
   private static final int SAVE_TIME_DIVISOR = 20;
 
   private record CachedTitle(
-      CatalogueEntry entry, List<ServerAddress> servers, long version, AtomicLong nextQueryMs) {
+      CatalogueEntry entry, TitleServers servers, long version, AtomicLong nextQueryMs) {
     boolean tryAcquireQuery(long nowMs) {
       long earliestMs = nowMs - (MAX_QUERY_BURST - 1) * QUERY_INTERVAL_MS;
       long dueMs = nextQueryMs.get();
@@ -105,7 +105,7 @@ final class LocationCache implements AutoCloseable {
   }
 
   /** The servers before a withdrawal. They are usable for {@code version} from {@code usableMs}. */
-  private record FormerServers(List<ServerAddress> servers, long version, long usableMs) {
+  private record FormerServers(TitleServers servers, long version, long usableMs) {
     FormerServers(CachedTitle cached) {
       this(cached.servers(), cached.version(), Long.MAX_VALUE);
     }
@@ -237,7 +237,7 @@ final class LocationCache implements AutoCloseable {
       Stream<TitleLocation> locations =
           titles.values().stream()
               .flatMap(byId -> byId.values().stream())
-              .map(this::createLocation);
+              .map(cached -> createLocation(cached, Long.MAX_VALUE));
       if (!file.writeLocations(savedDirectory, locations)) {
         isChanged.set(true);
       }
@@ -322,16 +322,20 @@ final class LocationCache implements AutoCloseable {
   }
 
   private TitleLocation createLocation(CachedTitle cached) {
-    List<ServerAddress> servers =
-        cached.servers().stream()
-            .map(server -> serverAddresses.getOrDefault(new ServerKey(server), server))
-            .toList();
+    return createLocation(cached, clockMs.getAsLong());
+  }
+
+  private TitleLocation createLocation(CachedTitle cached, long timeMs) {
     return new TitleLocation(
         cached.entry(),
         Objects.requireNonNull(directory),
-        servers,
+        cached.servers().listServers(this::findLatestAddress, timeMs),
         cached.version(),
         servedIds.get(cached.entry()));
+  }
+
+  private ServerAddress findLatestAddress(ServerAddress server) {
+    return serverAddresses.getOrDefault(new ServerKey(server), server);
   }
 
   private TitleLocation waitForServers(TitleSelector title, InetAddress viewerAddress)
@@ -507,13 +511,15 @@ final class LocationCache implements AutoCloseable {
           (_, old) ->
               new CachedTitle(
                   location.entry(),
-                  servers,
+                  old == null || !old.entry().equals(location.entry())
+                      ? new TitleServers(servers, clockMs.getAsLong())
+                      : old.servers().mergeAnswer(servers, clockMs.getAsLong()),
                   location.version(),
                   old == null ? new AtomicLong() : old.nextQueryMs()));
     }
     if (hasNewAddress
         || !location.directory().equals(previousDirectory)
-        || !new HashSet<>(previous == null ? List.of() : previous.servers()).containsAll(servers)) {
+        || !new HashSet<>(previous == null ? List.of() : previous.servers().named()).containsAll(servers)) {
       isChanged.set(true);
     }
   }

@@ -207,6 +207,30 @@ class LocationOutageTest {
     assertThat(locateTitle("film", null).servers().getFirst().endpoint().port()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 2", "1, 1"})
+  void omittedServerIsNamedOnlyDuringAnOutageAndOnAnUnusedEndpoint(int port, int expectedCount)
+      throws Exception {
+    var nowMs = new AtomicLong();
+    // This catalogue is empty, so no background query races with those of the test.
+    var empty = resources.push(new CatalogueFollower(tracker.client, null));
+    cache = resources.push(new LocationCache(tracker.client, empty, nowMs::get));
+    locateTitle("film", null);
+    tracker.serverId = 2;
+    tracker.serverPort = port;
+    cache.fetchLocation(new TitleSelector("film", null), InetAddress.getLoopbackAddress());
+    for (int i = 0; i < 50; i++) {
+      assertThat(locateTitle("film", null).servers()).hasSize(1);
+    }
+
+    tracker.isDown = true;
+    nowMs.addAndGet(2_000);
+
+    assertThat(locateTitle("film", null).servers())
+        .extracting(ServerAddress::serverId)
+        .containsExactlyElementsOf(List.of(2L, 1L).subList(0, expectedCount));
+  }
+
   @Test
   void storedLocationKeepsServersOfBothFamilies(@TempDir Path directory) throws Exception {
     TitleLocation film = locateTitle("film", null);
