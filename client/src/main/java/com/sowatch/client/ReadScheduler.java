@@ -84,7 +84,7 @@ final class ReadScheduler implements MemoryCache {
 
   void onPieceAccepted(int piece, byte[] bytes, boolean isStored) {
     isDiskFailing = !isStored;
-    if (!isStored && isFollowingReaders) {
+    if (isMemoryNeeded() && isFollowingReaders) {
       unstoredPieces.putPiece(piece, bytes);
     }
     waiters.removeIf(
@@ -113,7 +113,12 @@ final class ReadScheduler implements MemoryCache {
 
   @Override
   public int getCapacity() {
-    return isDiskFailing ? unstoredPieces.getCapacity() : 0;
+    return isMemoryNeeded() ? unstoredPieces.getCapacity() : 0;
+  }
+
+  /** A cache that is too small for its readers stores pieces, but evicts them before their turn. */
+  private boolean isMemoryNeeded() {
+    return isDiskFailing || !inventory.canPinNextPieces();
   }
 
   private void followReaders(long nowMs) {

@@ -10,7 +10,6 @@ import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.content.Manifest;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
@@ -113,17 +112,6 @@ class CacheWriterTest implements PieceInventory.Listener {
     storePiece(1);
 
     assertThat(new PieceCache(directory).loadPieces()).containsExactly(new PieceId(1, 1));
-  }
-
-  @Test
-  @ExpectedFailure("cache-3")
-  void smallDiskOrMemoryKeepsTheCurrentAndNextPiecesOfTwoReaders() throws IOException {
-    Files.write(disk.getPath("/other"), new byte[5 * PIECE_BYTES]);
-
-    List<Integer> storedPieces =
-        IntStream.of(0, 50, 1, 51).filter(this::storePiece).boxed().toList();
-
-    assertThat(storedPieces).allMatch(piece -> inventory.containsPiece(1, piece));
   }
 
   @Test

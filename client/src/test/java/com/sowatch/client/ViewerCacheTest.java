@@ -15,12 +15,14 @@ import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.source.http.ByteRange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +30,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a viewer keeps on disk and in memory. A title's name is its id, and its bytes are zeros. */
 @Timeout(60)
@@ -96,6 +100,35 @@ class ViewerCacheTest extends ViewerFixture {
     }
 
     assertThat(loadCachedPieces()).hasSize(6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2", "4, 2", "5, 2", "6, 3"})
+  void smallCacheKeepsTheNextPieceOfEachReader(int cachePieceCount, int readerCount)
+      throws IOException {
+    publishTitle(1, 300, 100_000);
+    try (Viewer viewer = createBuilder().setCacheBytes(cachePieceCount * 100_000L).start()) {
+      OpenTitle title = viewer.openTitle("1");
+      List<InputStream> readers = new ArrayList<>();
+      for (int index = 0; index < readerCount; index++) {
+        readers.add(Channels.newInputStream(title.openChannel().position(index * 10_000_000L)));
+      }
+      for (int round = 0; round < 2; round++) {
+        for (InputStream reader : readers) {
+          reader.readNBytes(100_000);
+        }
+      }
+
+      for (int index = 0; index < readerCount; index++) {
+        int nextPiece = index * 100 + 2;
+        await().untilAsserted(() -> assertThat(countVerifiedTransfers(nextPiece)).isOne());
+      }
+      for (int index = 0; index < readerCount; index++) {
+        readers.get(index).readNBytes(100_000);
+        assertThat(countVerifiedTransfers(index * 100 + 2)).isOne();
+      }
+    }
+    assertThat(loadCachedPieces()).isNotEmpty();
   }
 
   @Test
@@ -217,6 +250,13 @@ class ViewerCacheTest extends ViewerFixture {
     assertThat(Channels.newInputStream(title.openChannel()).readAllBytes())
         .hasSize((int) title.getTitle().byteCount());
     return title.getManifest();
+  }
+
+  private long countVerifiedTransfers(int piece) {
+    return transfers.stream()
+        .filter(report -> report.piece() == piece)
+        .filter(report -> report.outcome() == ViewerListener.Outcome.VERIFIED)
+        .count();
   }
 
   private List<PieceId> loadCachedPieces() throws IOException {

@@ -198,6 +198,11 @@ public final class PieceInventory {
     return findUnpinnedPiece(titleId, piece) > piece;
   }
 
+  /** Returns whether each pinned range covers its reader's next piece too. */
+  public boolean canPinNextPieces() {
+    return getMaxReportedCount() >= 2 * pinnedStartPieces.length;
+  }
+
   private int findUnpinnedPiece(int titleId, int piece) {
     if (titleId == pinnedTitleId) {
       for (int startPiece : pinnedStartPieces) {
