@@ -279,6 +279,9 @@ public final class MultiAddressClient {
       } else if (isStale(response)) {
         recordStaleResponse(response);
         continueAfterFailure();
+      } else if (retriesServerErrors && status != 200 && status != 401 && status != 410) {
+        // The proxy at a moved service's old address may answer 403 or 404.
+        askNewAddresses(() -> result.complete(response));
       } else {
         result.complete(response);
       }
@@ -303,16 +306,20 @@ public final class MultiAddressClient {
       if (++failedCount < attemptLimit) {
         startAttempt(startedCount);
       } else if (retriesServerErrors
-          && staleResponse == null
-          && errorResponse == null
-          && !result.isDone()) {
-        EXECUTOR.execute(() -> {
-          var unused =
-              sendToNewAddresses().whenComplete((ignored, error) -> completeWithFallback());
-        });
-        runAfter(attemptDelay.multipliedBy(2), this::completeWithFallback);
+          && (staleResponse == null || staleResponse.statusCode() != 200)) {
+        askNewAddresses(this::completeWithFallback);
       } else {
         completeWithFallback();
+      }
+    }
+
+    /** Runs {@code fallback} once they have failed too, or after twice the attempt delay. */
+    private void askNewAddresses(Runnable fallback) {
+      if (!result.isDone()) {
+        EXECUTOR.execute(() -> {
+          var unused = sendToNewAddresses().whenComplete((ignored, error) -> fallback.run());
+        });
+        runAfter(attemptDelay.multipliedBy(2), fallback);
       }
     }
 

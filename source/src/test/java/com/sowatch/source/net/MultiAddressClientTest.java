@@ -184,6 +184,20 @@ class MultiAddressClientTest {
     assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {404, 502})
+  void newAddressIsFoundWhileTheOldOneRefuses(int status) throws Exception {
+    resolver =
+        host ->
+            new InetAddress[] {
+              host.equals("localhost") ? firstAddress : service.getAddress().getAddress()
+            };
+    startService("localhost", LONG_DELAY);
+    startFirstService(exchange -> exchange.sendResponseHeaders(status, -1));
+
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
+  }
+
   @Test
   void rateLimitedRepetitionDoesNotFailTheRequest() throws Exception {
     resolver = host -> new InetAddress[] {firstAddress};
