@@ -209,7 +209,7 @@ public final class ContentServer implements AutoCloseable {
     List<Path> directories =
         List.of(StateDirectory.resolvePath(config.credentialFile()), config.contentDirectory());
     byte[] seed = TlsSeed.loadOrCreate(directories, credential.readValue());
-    var stored = new TlsSeed(directories.getFirst(), credential.readValue(), seed);
+    var stored = resources.push(new TlsSeed(directories.getFirst(), credential.readValue(), seed));
     startTask("store the TLS seed again", Duration.ofSeconds(2), stored::followDirectory);
     return SourceIdentity.derive(seed);
   }

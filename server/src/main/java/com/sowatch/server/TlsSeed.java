@@ -3,7 +3,9 @@ package com.sowatch.server;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SecretFiles;
 import com.sowatch.source.storage.FileStamp;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -17,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * The secret behind a server's TLS key. Descriptors pin that key, and without trackers nobody can
  * learn a new one, so it must outlast restarts, renewed credentials and rotated cluster keys.
  */
-final class TlsSeed {
+final class TlsSeed implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsSeed.class);
   private static final int SEED_BYTES = 32;
 
@@ -28,11 +30,16 @@ final class TlsSeed {
   /** Of the directory that had the file, or null if the seed is stored elsewhere. */
   private @Nullable Object directoryKey;
 
+  /** Keeps that directory's inode allocated, so that a replacement cannot get the same key. */
+  private volatile @Nullable Closeable directoryHandle;
+
   TlsSeed(Path directory, Credential credential, byte[] seed) throws IOException {
     this.directory = directory;
     this.seed = seed;
     file = directory.resolve(formatFileName(credential));
-    directoryKey = Files.exists(file) ? FileStamp.readStamp(directory).fileKey() : null;
+    if (Files.exists(file)) {
+      adoptDirectory(FileStamp.readStamp(directory).fileKey());
+    }
   }
 
   /**
@@ -44,10 +51,31 @@ final class TlsSeed {
       return;
     }
     Object currentKey = FileStamp.readStamp(directory).fileKey();
-    if (!directoryKey.equals(currentKey) && Files.notExists(file)) {
-      SecretFiles.writeSecret(file, HexFormat.of().formatHex(seed));
+    if (!directoryKey.equals(currentKey)) {
+      if (Files.notExists(file)) {
+        SecretFiles.writeSecret(file, HexFormat.of().formatHex(seed));
+      }
+      adoptDirectory(currentKey);
     }
-    directoryKey = currentKey;
+  }
+
+  @Override
+  public void close() throws IOException {
+    Closeable handle = directoryHandle;
+    if (handle != null) {
+      handle.close();
+    }
+  }
+
+  @SuppressWarnings("StreamResourceLeak") // The handle is closed by close().
+  private void adoptDirectory(@Nullable Object key) throws IOException {
+    close();
+    directoryKey = key;
+    try {
+      directoryHandle = Files.newDirectoryStream(directory);
+    } catch (AccessDeniedException e) {
+      LOGGER.debug("Cannot open {}, so a replacement may go unnoticed", directory, e);
+    }
   }
 
   /** Keeps the seed in the first of {@code directories} that is writable. */

@@ -31,6 +31,26 @@ class TlsSeedTest {
     assertThat(directory).isEmptyDirectory();
   }
 
+  /** On ext4 and XFS, a new directory gets the inode that has just been freed. */
+  @Test
+  void seedFollowsADirectoryThatIsDeletedAndCreatedAgain(@TempDir Path parent) throws IOException {
+    Credential credential = KeyRing.generate().issueCredential(Role.SERVER, 1, Instant.now(), null);
+    Path directory = Files.createDirectory(parent.resolve("secrets"));
+    byte[] seed = TlsSeed.loadOrCreate(List.of(directory), credential);
+
+    try (var stored = new TlsSeed(directory, credential, seed)) {
+      for (int renewal = 0; renewal < 5; renewal++) {
+        Files.delete(directory.resolve(".tls-seed-1"));
+        Files.delete(directory);
+        Files.createDirectory(directory);
+
+        stored.followDirectory();
+
+        assertThat(TlsSeed.loadOrCreate(List.of(directory), credential)).isEqualTo(seed);
+      }
+    }
+  }
+
   @Test
   void credentialDoesNotYieldAStoredSeed(@TempDir Path own, @TempDir Path other)
       throws IOException {
