@@ -4,16 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.server.catalogue.TitleSynchronizer;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.http.TitleRead;
+import java.io.Closeable;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,6 +72,78 @@ class HungFileTest {
       }
       disk.release(6);
     }
+  }
+
+  @Test
+  void hungSuccessorDelaysNoOtherConfirmation(@TempDir Path directory) throws Exception {
+    byte[] piece = new byte[5];
+    Manifest manifest = Manifest.fromHashes(5, 5, Manifest.hashBytes(ByteBuffer.wrap(piece)));
+    try (var tracker = new MockTracker();
+        var catalogue = new CatalogueFollower(tracker.client, null)) {
+      for (int titleId : List.of(0, 2)) {
+        tracker.addTitle(titleId, "film-" + titleId);
+        tracker.changeTitle(titleId, TitleRecord.State.AVAILABLE, 1);
+        tracker.addTitle(titleId + 1, "film-" + titleId);
+        new TitleCopier(directory).copyTitle(titleId + 1, manifest, _ -> piece);
+      }
+      catalogue.startPolling(MockTracker.TIMEOUT);
+      var content = new ContentDirectory(directory, Runnable::run);
+      content.scanFiles();
+      Files.delete(directory.resolve("1.title"));
+      var verifier = new SuccessorVerifier(content, catalogue, tracker.client);
+      var round =
+          new FutureTask<>(() -> {
+            verifier.confirmSuccessors();
+            return true;
+          });
+
+      try (var _ = createPipe(directory.resolve("1.title"))) {
+        Thread.ofPlatform().daemon().start(round);
+
+        assertThat(round).succeedsWithin(MockTracker.TIMEOUT);
+        assertThat(tracker.confirmedEntries).containsExactly(tracker.records.get(3).entry());
+      }
+    }
+  }
+
+  @Test
+  void hungDeletionDelaysNoOther(@TempDir Path directory) throws Exception {
+    try (var tracker = new MockTracker();
+        var catalogue = new CatalogueFollower(tracker.client, null);
+        var _ = createPipe(directory.resolve("0.partial-lock"))) {
+      for (int titleId : List.of(0, 1)) {
+        tracker.addTitle(titleId, "film-" + titleId);
+        tracker.changeTitle(titleId, TitleRecord.State.DELETED, 0);
+        Files.createFile(directory.resolve(titleId + ".partial"));
+      }
+      catalogue.startPolling(MockTracker.TIMEOUT);
+      var settings =
+          new TitleSynchronizer.Settings(
+              Pattern.compile(""),
+              1,
+              InetAddress.getLoopbackAddress(),
+              KeyRing.generate()::deriveAccessKeys,
+              _ -> null,
+              _ -> true);
+
+      try (var _ =
+          new TitleSynchronizer(catalogue, tracker.client, new TitleCopier(directory), settings)) {
+        await()
+            .atMost(MockTracker.TIMEOUT)
+            .until(() -> Files.notExists(directory.resolve("1.partial")));
+        assertThat(directory.resolve("0.partial")).exists();
+      }
+    }
+  }
+
+  /** Opening a named pipe blocks. Closing the result releases those calls, and deletes it. */
+  private static Closeable createPipe(Path path) throws Exception {
+    assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
+    return () -> {
+      try (var _ = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        Files.delete(path);
+      }
+    };
   }
 
   @Test

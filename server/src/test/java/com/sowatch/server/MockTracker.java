@@ -34,6 +34,7 @@ public final class MockTracker implements AutoCloseable {
 
   public final NavigableMap<Integer, TitleRecord> records = new ConcurrentSkipListMap<>();
   public final List<TitleRecord> returnedRecords = new CopyOnWriteArrayList<>();
+  public final List<CatalogueEntry> confirmedEntries = new CopyOnWriteArrayList<>();
   public final List<Integer> unreportedIds = new CopyOnWriteArrayList<>();
   public final AdminSettings settings;
   public final AdminClient client;
@@ -62,6 +63,13 @@ public final class MockTracker implements AutoCloseable {
     addRoute("GET", "/v1/catalogue/changes", this::sendChanges);
     addRoute("POST", "/v1/catalogue/records", this::mergeRecords);
     addRoute("GET", "/v1/titles/{name}/location", this::sendLocation);
+    addRoute(
+        "POST",
+        "/v1/catalogue/intact-titles",
+        call -> {
+          confirmedEntries.addAll(List.of(call.readJson(CatalogueEntry[].class)));
+          call.sendJson(true);
+        });
     http.start();
     settings =
         new AdminSettings(

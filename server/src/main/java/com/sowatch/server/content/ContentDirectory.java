@@ -316,8 +316,10 @@ public final class ContentDirectory implements PieceStore {
 
   /**
    * Hashes a reported title in the calling thread, even if sealed. Returns whether it is intact.
+   *
+   * @param progressListener runs after each piece
    */
-  public boolean verifyTitle(int titleId) {
+  public boolean verifyTitle(int titleId, Runnable progressListener) {
     Entry entry = entries.get(titleId);
     if (entry == null || entry.file() == null || entry.state() != State.INTACT) {
       return false;
@@ -325,6 +327,7 @@ public final class ContentDirectory implements PieceStore {
     try {
       for (int piece = 0; piece < entry.file().layout().getPieceCount(); piece++) {
         entry.file().locatePiece(piece).readVerifiedBytes();
+        progressListener.run();
       }
       if (!TitleFile.readHeader(entry.file().path())
           .readDigest()

@@ -146,7 +146,7 @@ class TitleCopierTest {
     copier.copyTitle(7, manifest, damaged.stamp(), PIECES::get);
 
     content.scanFiles();
-    assertThat(content.verifyTitle(7)).isTrue();
+    assertThat(content.verifyTitle(7, () -> {})).isTrue();
   }
 
   @Test
