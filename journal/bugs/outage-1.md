@@ -10,4 +10,4 @@ Found by a model testing outages. The first of two services was cut off from the
 
 **Cost.** While all trackers are down, each descriptor request goes to every address, and takes 2 s longer if one is silent. A load balancer with one address must act on the header itself.
 
-**Test.** `MultiAddressClientTest.currentResponseIsPreferredToAStaleOne` failed without the fix; `StaleAccountServiceTest` checks the header. In the reproduction, 9 of 9 calls succeeded.
+**Test.** `MultiAddressClientTest.currentResponseIsPreferredToAStaleOne` failed without the fix; `StaleAccountServiceTest` fails without the header. In the reproduction, 9 of 9 calls succeeded.

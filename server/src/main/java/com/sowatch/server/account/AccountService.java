@@ -171,6 +171,9 @@ public final class AccountService implements AutoCloseable {
     Instant now = Instant.now();
     Token previous =
         authenticator.findViewerToken(call.findBearerCredential(), now.minus(RENEWAL_GRACE));
+    if (previous == null && call.findBearerCredential() != null && !catalogue.isCurrent()) {
+      markStale(call); // A current service may have the key, and keep the viewer's id.
+    }
     long peerId =
         previous != null ? previous.peerId() : random.nextLong(MIN_VIEWER_ID, Long.MAX_VALUE);
     Instant expiry = now.plusSeconds(config.credentialSeconds());
@@ -180,12 +183,12 @@ public final class AccountService implements AutoCloseable {
 
   private void sendDescriptor(HttpCall call) throws IOException, InterruptedException {
     Token viewer = authenticator.findViewerToken(call.findBearerCredential(), Instant.now());
+    if (!catalogue.isCurrent()) {
+      markStale(call); // Also a 401, since this service may have missed a key rotation.
+    }
     if (viewer == null) {
       call.setResponseHeader("WWW-Authenticate", "Bearer");
       throw new HttpError(401, "an unexpired viewer credential is required");
-    }
-    if (!catalogue.isCurrent()) {
-      markStale(call);
     }
     String name = findTitleName(call);
     Endpoint attested = viewer.attestedAddress();
