@@ -10,4 +10,4 @@ Found by a model testing admin writes. With 40,000 titles and 600 modelled follo
 
 **Measured.** In one run with 600 modelled followers on three shared cores, the restore took 80 s, and the withdrawals during it succeeded. Those followers lack the last change. 3,000 were not tried.
 
-**Tests.** `ConcurrentReturnsTest` and `ReturnedRecordsTest.returnSkipsWhatOthersHaveReturnedAndLearnsOfWithdrawals` fail without the fix. No test covers the two queues.
+**Tests.** `ConcurrentReturnsTest` and `ReturnedRecordsTest.returnSkipsWhatOthersHaveReturnedAndLearnsOfWithdrawals` fail without the fix. So do `ConcurrentReturnsTest.withdrawalWaitsForAtMostOneReturnedBatch` and `ReturnQueueTest` without the two queues.

@@ -4,14 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.client.storage.StateDirectory;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.protocol.wire.TrackerCodec;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -19,6 +27,40 @@ import org.junit.jupiter.api.Timeout;
 /** The account client blocks and ignores interrupts, as one on {@link java.net.Socket} does. */
 @Timeout(60)
 class ViewerCloseTest extends ViewerFixture {
+  @Test
+  void replyToThePreviousProcessIsIgnored() throws Exception {
+    startServer(Behavior.HONEST);
+    var packet = new DatagramPacket(new byte[1_400], 1_400);
+    try (Viewer previous = createBuilder().start()) {
+      previous.openTitle("title");
+      silentTracker.receive(packet);
+    }
+    var replyCount = new AtomicInteger();
+    var interceptor =
+        new ViewerInterceptor() {
+          @Override
+          public void interceptReply(Reply reply, Consumer<Reply> agent) {
+            replyCount.incrementAndGet();
+          }
+        };
+    var codec = new TrackerCodec(keyRing);
+    var request = codec.openExchange(ByteBuffer.wrap(packet.getData(), 0, packet.getLength()), 0);
+    Reply reply =
+        Reply.refuse(request.getExchange(), new Refusal(RefusalReason.NO_QUORUM, 2_000), null);
+
+    try (Viewer viewer =
+        createBuilder().setUploadPort(packet.getPort()).setInterceptor(interceptor).start()) {
+      ByteBuffer sealed =
+          codec.sealReply(peerId, credentials.get(credentials.size() - 1).sessionKey(), reply);
+      silentTracker.send(
+          new DatagramPacket(sealed.array(), sealed.remaining(), packet.getSocketAddress()));
+
+      // The event loop reads the datagram before it has downloaded the manifest.
+      assertThat(readTitle(viewer)).isEqualTo(content);
+    }
+    assertThat(replyCount).hasValue(0);
+  }
+
   private final CompletableFuture<Thread> blockedThread = new CompletableFuture<>();
   private final CompletableFuture<Boolean> response = new CompletableFuture<>();
   private volatile boolean isAccountSilent;

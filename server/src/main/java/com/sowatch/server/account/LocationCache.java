@@ -519,7 +519,8 @@ final class LocationCache implements AutoCloseable {
     }
     if (hasNewAddress
         || !location.directory().equals(previousDirectory)
-        || !new HashSet<>(previous == null ? List.of() : previous.servers().named()).containsAll(servers)) {
+        || !new HashSet<>(previous == null ? List.of() : previous.servers().named())
+            .containsAll(servers)) {
       isChanged.set(true);
     }
   }
