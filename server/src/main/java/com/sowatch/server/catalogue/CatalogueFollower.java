@@ -12,6 +12,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueChanges;
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleRecord;
@@ -75,9 +76,6 @@ public final class CatalogueFollower implements AutoCloseable {
 
   private static final int MAX_REJECTED_RETRY_INTERVAL_MS = 3_600_000;
 
-  /** A restore starts its epoch first, and has adopted the backup's records within this time. */
-  private static final int RESTORE_DURATION_MS = 30_000;
-
   /** Long enough for a restore, and too short for a drill's records to meet a later one. */
   private static final Duration HOLD_DURATION = Duration.ofDays(1);
 
@@ -101,12 +99,14 @@ public final class CatalogueFollower implements AutoCloseable {
   private volatile int activeKeyId;
   private volatile @Nullable String samplePass;
   private volatile boolean isResigningSpread = true;
+  private volatile Map<CatalogueEntry, Integer> rejectedNewIds = Map.of();
   private final LogThrottle throttle = new LogThrottle();
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
 
   // Owned by the polling thread.
   private final SequencedSet<InactiveRecord> inactiveRecords = new LinkedHashSet<>();
   private final VersionTimeHolder versionTime = new VersionTimeHolder();
+  private final RestoreTimer restoreTimer = new RestoreTimer();
   private @Nullable String clusterId;
   private int checksum;
   private long publicationChecksum;
@@ -114,7 +114,6 @@ public final class CatalogueFollower implements AutoCloseable {
   private long reconciliationMs = Long.MAX_VALUE;
   private long rejectedRetryDelayMs = REJECTED_RETRY_INTERVAL_MS;
   private long epoch;
-  private long restoreEndMs = Long.MAX_VALUE;
   private boolean isResigning;
   private boolean isChanged;
 
@@ -225,6 +224,12 @@ public final class CatalogueFollower implements AutoCloseable {
     return signed == null ? null : signed.history();
   }
 
+  /** Returns another id that the title's file may have since a renumbering, or null. */
+  @Nullable Integer findFormerId(CatalogueEntry entry) {
+    TitleHistory history = findHistory(entry.title().id());
+    return rejectedNewIds.getOrDefault(entry, history == null ? null : history.findOriginalId());
+  }
+
   /** Returns the record of the last title that had {@code name}, in any state. */
   public @Nullable TitleRecord findLatestRecord(String name) {
     synchronized (idsByName) {
@@ -306,6 +311,7 @@ public final class CatalogueFollower implements AutoCloseable {
         || nowMs >= reconciliationMs) {
       reconcileRecords();
     }
+    rejectedNewIds = RecordConflicts.findNewIds(inactiveRecords);
     confirmedPollNumber = pollNumber;
     return true;
   }
@@ -391,15 +397,17 @@ public final class CatalogueFollower implements AutoCloseable {
     ambiguousIds.forEach(titleId -> deactivateRecord(titleId, null));
     returnActiveRecords(remote, keyId != all.keyId());
     long nowMs = clockMs.getAsLong();
-    boolean isRestored = nowMs >= restoreEndMs;
-    boolean hasRejection = !returnInactiveRecords(remote, isRestored ? Set.of() : ambiguousIds);
+    long waitEndMs = restoreTimer.startWait(nowMs);
+    boolean isWaiting = nowMs < waitEndMs && !ambiguousIds.isEmpty();
+    boolean hasRejection = !returnInactiveRecords(remote, isWaiting ? ambiguousIds : Set.of());
+    restoreTimer.setWaiting(isWaiting);
     isChanged |= keyId != all.keyId();
     keyId = all.keyId();
     isResigning = false;
     reconciliationMs =
         Math.min(
             hasRejection ? nowMs + rejectedRetryDelayMs : Long.MAX_VALUE,
-            isRestored || ambiguousIds.isEmpty() ? Long.MAX_VALUE : restoreEndMs);
+            isWaiting ? waitEndMs : Long.MAX_VALUE);
     rejectedRetryDelayMs =
         hasRejection
             ? Math.min(2 * rejectedRetryDelayMs, MAX_REJECTED_RETRY_INTERVAL_MS)
@@ -419,13 +427,7 @@ public final class CatalogueFollower implements AutoCloseable {
       for (SignedTitleRecord signed : batch) {
         TitleRecord record = signed.record();
         if (rejectedIds.contains(record.getId())) {
-          LOGGER.error(
-              "The trackers reject the record of title {} (\"{}\", {}), since its key is not in"
-                  + " their key ring or its id is in use; repeat its last publication, withdrawal"
-                  + " or deletion",
-              record.getId(),
-              record.entry().name(),
-              record.state());
+          LOGGER.error("{}", RecordConflicts.describeRejection(record));
           var inactive = new InactiveRecord(clusterId, signed, isKeyRotated, null);
           inactiveRecords.addLast(inactive);
           enforceWithdrawal(inactive);
@@ -543,7 +545,7 @@ public final class CatalogueFollower implements AutoCloseable {
     revision = changes.revision();
     if (revision >>> EPOCH_SHIFT != epoch) {
       epoch = revision >>> EPOCH_SHIFT;
-      restoreEndMs = epoch == 0 ? Long.MAX_VALUE : clockMs.getAsLong() + RESTORE_DURATION_MS;
+      restoreTimer.recordEpoch(epoch, clockMs.getAsLong());
       if (!inactiveRecords.isEmpty()) {
         reconciliationMs = Long.MIN_VALUE;
       }

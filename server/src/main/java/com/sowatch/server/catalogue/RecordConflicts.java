@@ -1,7 +1,10 @@
 package com.sowatch.server.catalogue;
 
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.admin.TitleRegistration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,6 +33,13 @@ final class RecordConflicts {
     return batch.stream()
         .filter(signed -> titleIds.contains(signed.record().getId()))
         .allMatch(signed -> isConflict(signed, others));
+  }
+
+  static String describeRejection(TitleRecord record) {
+    return ("The trackers reject the record of title %d (\"%s\", %s), since its key is not in their"
+            + " key ring, its id is in use or it is another cluster's; if it is this cluster's,"
+            + " repeat its last publication, withdrawal or deletion")
+        .formatted(record.getId(), record.entry().name(), record.state());
   }
 
   /** Returns whether {@code rejected} is a deletion that precedes {@code latest}. */
@@ -111,6 +121,21 @@ final class RecordConflicts {
                   : !other.record().equals(record);
         })
         .toList();
+  }
+
+  /** Returns the ids of the renumbered {@code records}, by their entries before that. */
+  static Map<CatalogueEntry, Integer> findNewIds(Collection<CatalogueFile.InactiveRecord> records) {
+    Map<CatalogueEntry, Integer> newIds = new HashMap<>();
+    for (CatalogueFile.InactiveRecord inactive : records) {
+      TitleHistory history = inactive.signed().history();
+      Integer originalId = history == null ? null : history.findOriginalId();
+      if (originalId != null) {
+        TitleRecord record = inactive.signed().record();
+        newIds.put(
+            TitleRegistration.fromEntry(record.entry()).createEntry(originalId), record.getId());
+      }
+    }
+    return newIds;
   }
 
   /**

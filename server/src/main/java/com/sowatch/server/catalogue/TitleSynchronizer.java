@@ -1,5 +1,6 @@
 package com.sowatch.server.catalogue;
 
+import com.google.common.collect.ListMultimap;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleHistory;
@@ -97,6 +98,10 @@ public final class TitleSynchronizer implements AutoCloseable {
       new PriorityBlockingQueue<>(16, Comparator.<Integer>reverseOrder());
 
   private final Set<Integer> pendingIds = ConcurrentHashMap.newKeySet();
+
+  /** The ids whose files are being examined for a renumbered title. */
+  private final Set<Integer> adoptingIds = ConcurrentHashMap.newKeySet();
+
   private final Map<Integer, Backoff> backoffs = new ConcurrentHashMap<>();
   private final Map<Integer, Deletion> deletions = new ConcurrentHashMap<>();
   private final Map<Integer, Confirmation> unconfirmedDeletions = new HashMap<>();
@@ -139,7 +144,7 @@ public final class TitleSynchronizer implements AutoCloseable {
 
   private void planTitle(TitleRecord record, @Nullable FileVersion file) {
     int titleId = record.getId();
-    if (pendingIds.contains(titleId) || isBackingOff(titleId)) {
+    if (pendingIds.contains(titleId) || adoptingIds.contains(titleId) || isBackingOff(titleId)) {
       return;
     }
     CatalogueEntry entry = record.entry();
@@ -170,26 +175,46 @@ public final class TitleSynchronizer implements AutoCloseable {
 
   /** Looks for the files of renumbered titles, if those have changed or {@code isForced} is set. */
   private void adoptFiles(List<TitleRecord> records, boolean isForced) {
-    Map<CatalogueEntry, Integer> originalIds = new HashMap<>();
+    Map<CatalogueEntry, Integer> formerIds = new HashMap<>();
     for (TitleRecord record : records) {
-      TitleHistory history = catalogue.findHistory(record.getId());
-      Integer originalId = history == null ? null : history.findOriginalId();
-      if (originalId != null
-          && (record.state() != TitleRecord.State.DELETED || !deletions.containsKey(record.getId()))
+      Integer formerId = catalogue.findFormerId(record.entry());
+      if (formerId != null
+          && record.state() != TitleRecord.State.DELETED
           && !isComplete(record, settings.fileVersions.apply(record.getId()))) {
-        originalIds.put(record.entry(), originalId);
+        formerIds.put(record.entry(), formerId);
       }
     }
-    boolean isChanged = !originalIds.equals(searchedIds);
-    searchedIds = originalIds;
+    boolean isChanged = !formerIds.equals(searchedIds);
+    searchedIds = formerIds;
     try {
-      if (!originalIds.isEmpty() && (isChanged || isForced)) {
-        copier.adoptFiles(originalIds, catalogue::findRecord);
+      if (!formerIds.isEmpty() && (isChanged || isForced)) {
+        ListMultimap<String, Path> pathsById = copier.listFilesById();
+        formerIds.forEach((entry, formerId) -> {
+          List<Path> paths = pathsById.get(formerId.toString());
+          if (!paths.isEmpty() && adoptingIds.add(formerId)) {
+            startTask(() -> {
+              paths.forEach(path -> adoptFile(path, entry, formerId));
+              adoptingIds.remove(formerId);
+            });
+          }
+        });
       }
     } catch (IOException | RuntimeException e) {
-      if (!executor.isShutdown() && throttle.tryAcquire()) {
-        LOGGER.warn("Cannot rename the file of a title that has a new id: {}", e.toString());
-      }
+      logAdoptionFailure(e);
+    }
+  }
+
+  private void adoptFile(Path path, CatalogueEntry entry, int formerId) {
+    try {
+      copier.adoptFile(path, entry, formerId, catalogue.findRecord(formerId));
+    } catch (IOException | RuntimeException e) {
+      logAdoptionFailure(e);
+    }
+  }
+
+  private void logAdoptionFailure(Exception failure) {
+    if (!executor.isShutdown() && throttle.tryAcquire()) {
+      LOGGER.warn("Cannot rename the file of a title that has a new id: {}", failure.toString());
     }
   }
 
@@ -224,15 +249,21 @@ public final class TitleSynchronizer implements AutoCloseable {
         && record.equals(catalogue.findRecord(record.getId()));
   }
 
-  /** Waits only briefly, so that a hung file delays no other title. */
   private void startDeletion(Deletion deletion) {
     int titleId = deletion.entry().title().id();
     pendingIds.add(titleId);
+    startTask(() -> {
+      deleteTitle(deletion);
+      pendingIds.remove(titleId);
+    });
+  }
+
+  /** Waits only briefly, so that a hung file delays no other title. */
+  private void startTask(Runnable task) {
     var ended = new CountDownLatch(1);
     try {
       executor.execute(() -> {
-        deleteTitle(deletion);
-        pendingIds.remove(titleId);
+        task.run();
         ended.countDown();
       });
       var _ = ended.await(ROUND_INTERVAL_MS, TimeUnit.MILLISECONDS);
@@ -249,23 +280,37 @@ public final class TitleSynchronizer implements AutoCloseable {
       if (backoff != null && backoff.durationMs > 2 * MIN_BACKOFF_MS) {
         copier.quarantineUnreadableFile(entry); // The first read errors may be transient.
       }
-      TitleHistory history = catalogue.findHistory(titleId);
-      Path retainedPath =
-          history != null && history.hasReturnedDeletion()
-              ? copier.retainTitle(entry, Instant.now())
-              : null;
-      if (retainedPath != null) {
-        LOGGER.warn(
-            "The deletion of \"{}\" was returned to the trackers, so its file is now {}",
-            entry.name(),
-            retainedPath);
-      }
-      if (copier.deleteTitle(entry)) {
-        LOGGER.info("Deleted the file of title {}", titleId);
+      deleteFile(entry);
+      Integer formerId = catalogue.findFormerId(entry);
+      if (formerId != null) {
+        for (Path path : copier.listFilesById().get(formerId.toString())) {
+          if (!copier.adoptFile(path, entry, formerId, catalogue.findRecord(formerId))) {
+            throw new IOException("the file of its former id " + formerId + " is being written");
+          }
+          deleteFile(entry);
+        }
       }
       deletions.put(titleId, deletion);
     } catch (IOException | RuntimeException e) {
       recordFailure("delete", titleId, e);
+    }
+  }
+
+  private void deleteFile(CatalogueEntry entry) throws IOException {
+    int titleId = entry.title().id();
+    TitleHistory history = catalogue.findHistory(titleId);
+    Path retainedPath =
+        history != null && history.hasReturnedDeletion()
+            ? copier.retainTitle(entry, Instant.now())
+            : null;
+    if (retainedPath != null) {
+      LOGGER.warn(
+          "The deletion of \"{}\" was returned to the trackers, so its file is now {}",
+          entry.name(),
+          retainedPath);
+    }
+    if (copier.deleteTitle(entry)) {
+      LOGGER.info("Deleted the file of title {}", titleId);
     }
   }
 

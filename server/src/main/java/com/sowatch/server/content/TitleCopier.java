@@ -22,7 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -158,32 +157,33 @@ public final class TitleCopier {
     return isMissingCopy;
   }
 
-  /**
-   * Gives renumbered titles the files that have their original ids, also quarantined ones.
-   *
-   * @param originalIds by the entry of each such title whose file is missing
-   */
-  public void adoptFiles(
-      Map<CatalogueEntry, Integer> originalIds, IntFunction<@Nullable TitleRecord> records)
-      throws IOException {
+  /** Returns the titles' files, also quarantined ones, by the id in their names. */
+  public ListMultimap<String, Path> listFilesById() throws IOException {
     ListMultimap<String, Path> pathsById = ArrayListMultimap.create();
     try (var paths = Files.newDirectoryStream(directory, "*.{title,title.*.quarantined}")) {
       paths.forEach(path -> pathsById.put(path.getFileName().toString().split("\\.", 2)[0], path));
     }
-    for (var each : originalIds.entrySet()) {
-      int originalId = each.getValue();
-      for (Path path : pathsById.get(Integer.toString(originalId))) {
-        // A copy of the title that has the original id now would replace the file meanwhile.
-        try (CopyLock lock = CopyLock.tryAcquire(directory, originalId)) {
-          if (lock != null) {
-            adoptFile(path, each.getKey(), records.apply(originalId));
-          }
-        }
+    return pathsById;
+  }
+
+  /**
+   * Makes {@code path}, a file of {@code formerId}, that of a renumbered title, if it has the
+   * content that the title lacks. Returns false while a server is writing a file of that id.
+   *
+   * @param formerRecord the title that has {@code formerId} now
+   */
+  public boolean adoptFile(
+      Path path, CatalogueEntry entry, int formerId, @Nullable TitleRecord formerRecord)
+      throws IOException {
+    try (CopyLock lock = CopyLock.tryAcquire(directory, formerId)) {
+      if (lock != null) {
+        renameFile(path, entry, formerRecord);
       }
+      return lock != null;
     }
   }
 
-  private void adoptFile(Path path, CatalogueEntry entry, @Nullable TitleRecord originalRecord)
+  private void renameFile(Path path, CatalogueEntry entry, @Nullable TitleRecord originalRecord)
       throws IOException {
     TitlePath target = TitlePath.fromEntry(directory, entry);
     if (!target.withPath(path).hasManifest() || target.hasManifest()) {

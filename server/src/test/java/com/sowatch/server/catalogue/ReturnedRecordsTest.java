@@ -186,20 +186,32 @@ class ReturnedRecordsTest {
   }
 
   @Test
-  @ExpectedFailure("reuse-4")
   void titleThatKeptAReusedIdReturnsAfterASecondLoss() {
+    var clockMs = new AtomicLong();
     tracker.publicationMs = 1L;
-    pollOnce();
-    TitleRecord episode = tracker.addTitle(0, "episode");
-    TitleRecord renumbered = tracker.addTitle(1, "film");
-    tracker.historiesById.put(
-        1, new TitleHistory(1, Map.of(TitleHistory.ORIGINAL_ID_FIELD, "0"), ""));
-    pollOnce();
+    try (var follower = new CatalogueFollower(tracker.client, null, clockMs::get)) {
+      follower.startPolling(MockTracker.TIMEOUT);
+      TitleRecord episode = tracker.addTitle(0, "episode");
+      TitleRecord renumbered = tracker.addTitle(1, "film");
+      tracker.historiesById.put(
+          1, new TitleHistory(1, Map.of(TitleHistory.ORIGINAL_ID_FIELD, "0"), ""));
+      follower.requestPoll(MockTracker.TIMEOUT);
 
-    tracker.records.clear();
-    pollOnce();
+      // Each loss leaves the whole time for a restore.
+      for (int lossCount = 0; lossCount < 2; lossCount++) {
+        clockMs.addAndGet(600_000);
+        tracker.records.clear();
+        follower.requestPoll(MockTracker.TIMEOUT);
+        clockMs.addAndGet(299_000);
+        follower.requestPoll(MockTracker.TIMEOUT);
+        assertThat(tracker.records.values()).containsExactly(renumbered);
 
-    assertThat(tracker.records.values()).containsExactly(episode, renumbered);
+        clockMs.addAndGet(1_000);
+        follower.requestPoll(MockTracker.TIMEOUT);
+        assertThat(tracker.records.values()).containsExactly(episode, renumbered);
+        follower.requestPoll(MockTracker.TIMEOUT);
+      }
+    }
   }
 
   @Test

@@ -18,7 +18,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,8 +118,10 @@ class TitleCopierTest {
     var film = new CatalogueEntry("film", new Title(8, 5, 2, 1_000), manifest.getDigest());
     var other = new CatalogueEntry("other", new Title(9, 5, 2, 1_000), "0".repeat(64));
 
-    copier.adoptFiles(
-        Map.of(film, 7, other, 7), _ -> TitleRecord.fromEntry(isShared ? film : other));
+    assertThat(copier.listFilesById().get("7")).containsExactly(original);
+    for (CatalogueEntry entry : List.of(other, film)) {
+      copier.adoptFile(original, entry, 7, TitleRecord.fromEntry(isShared ? film : other));
+    }
 
     assertThat(copier.hasFile(film, null)).isTrue();
     assertThat(directory.resolve("9.title")).doesNotExist();

@@ -74,7 +74,9 @@ public final class ReplacedTitles {
     TitleLocation location = locateId(current, address);
     if (location.servers().isEmpty() && !isServed(current)) {
       for (TitleRecord replaced : catalogue.listSuccession(current.entry().name()).reversed()) {
-        if (replaced.isCurrent() || replaced.state() == TitleRecord.State.DELETED) {
+        if (replaced.isCurrent()
+            || replaced.state() == TitleRecord.State.DELETED
+            || catalogue.isDetached(replaced)) {
           continue;
         }
         TitleLocation earlier = replaced.isAvailable() ? locateId(replaced, address) : location;
@@ -96,6 +98,7 @@ public final class ReplacedTitles {
         ? null
         : records.reversed().stream()
             .dropWhile(record -> !record.isCurrent())
+            .filter(record -> !catalogue.isDetached(record))
             .filter(record -> record.state() != TitleRecord.State.DELETED && isServed(record))
             .map(TitleRecord::getId)
             .findFirst()

@@ -8,8 +8,11 @@ import static com.sowatch.tracker.control.DecisionReader.MAX_VERSION_INCREMENT;
 
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Json;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +24,47 @@ final class BackupBounds {
   /** By name, the {@link Bound} of the latest restored backup. */
   private static final String PREFIX = "titles/backup-bound/";
 
+  /** An array with the {@link LostPeriod} of each restore. */
+  private static final String LOST_PERIODS_KEY = "titles/lost-periods";
+
+  /** From the backup's last write to its restore. Writes at other times are another cluster's. */
+  record LostPeriod(long startMs, long endMs) {}
+
   /** A title from {@code minTitleId} on was published after {@code timeMs}. */
   record Bound(long timeMs, int minTitleId) {}
 
   private BackupBounds() {}
 
+  static void writeLostPeriod(
+      CatalogueEdit edit,
+      ControlTable backup,
+      Map<String, List<TitleRecord>> recordsByName,
+      long nowMs) {
+    long startMs =
+        recordsByName.entrySet().stream()
+            .mapToLong(each -> findLastWriteMs(backup, each.getKey(), each.getValue()))
+            .reduce(0, Math::max);
+    Set<LostPeriod> periods = new LinkedHashSet<>(parsePeriods(edit.readValue(LOST_PERIODS_KEY)));
+    periods.addAll(parsePeriods(backup.getEntry(LOST_PERIODS_KEY).value()));
+    periods.add(new LostPeriod(startMs, nowMs));
+    edit.writeValue(LOST_PERIODS_KEY, Json.toText(periods));
+  }
+
+  static boolean isInLostPeriod(CatalogueEdit edit, long timeMs) {
+    return parsePeriods(edit.readValue(LOST_PERIODS_KEY)).stream()
+        .anyMatch(period -> period.startMs < timeMs && timeMs <= period.endMs);
+  }
+
+  private static List<LostPeriod> parsePeriods(@Nullable String text) {
+    return text == null ? List.of() : List.of(Json.MAPPER.readValue(text, LostPeriod[].class));
+  }
+
   /** Call before restoring the {@code records} that {@code name} has in {@code backup}. */
   static void restoreBound(
       CatalogueEdit edit, ControlTable backup, String name, List<TitleRecord> records) {
-    Bound bound = computeBound(backup, name, records);
+    var bound = new Bound(findLastWriteMs(backup, name, records), findMinNextId(backup));
     Bound known = parseBound(edit.readValue(PREFIX + name));
-    if (bound == null || (known != null && known.timeMs >= bound.timeMs)) {
+    if (bound.timeMs == 0 || (known != null && known.timeMs >= bound.timeMs)) {
       return;
     }
     edit.writeValue(PREFIX + name, Json.toText(bound));
@@ -61,16 +94,14 @@ final class BackupBounds {
             bound.timeMs + 1 + record.version());
   }
 
-  private static @Nullable Bound computeBound(
-      ControlTable backup, String name, List<TitleRecord> records) {
+  private static long findLastWriteMs(ControlTable backup, String name, List<TitleRecord> records) {
     long timeMs =
         Stream.concat(
                 Stream.of(WITHDRAWAL_PREFIX + name, DELETION_PREFIX + name, RETURNED_PREFIX + name),
                 records.stream().map(record -> PUBLICATION_PREFIX + record.getId()))
             .mapToLong(key -> DecisionRestorer.parseTimeMs(backup.getEntry(key).value()))
             .reduce(0, Math::max);
-    timeMs = records.stream().mapToLong(TitleRecord::version).reduce(timeMs, Math::max);
-    return timeMs == 0 ? null : new Bound(timeMs, findMinNextId(backup));
+    return records.stream().mapToLong(TitleRecord::version).reduce(timeMs, Math::max);
   }
 
   /** The ids in the block that the next registration skips may be those of an earlier loss. */

@@ -202,6 +202,7 @@ public final class ControlBackup {
             ControlTable.getEpoch(table.getRevision()) + 1, TimeUnit.MILLISECONDS.toHours(nowMs)));
     RoutingVersion.writeRestoredVersion(draft, store.getCopy(), table, nowMs);
     edit.retainDecisions();
+    BackupBounds.writeLostPeriod(edit, table, groupRecordsByName(), nowMs);
     edit.getPolicy()
         .setPolicy(PolicyMirror.parsePolicy(table.getEntry(ControlPlane.POLICY_KEY).value()));
   }

@@ -91,7 +91,9 @@ final class DecisionRestorer {
             RETENTION_PREFIX,
             YIELDED_PREFIX,
             UNVERIFIED_PREFIX,
-            ReusedIds.ORIGINAL_ID_PREFIX)) {
+            ReusedIds.ORIGINAL_ID_PREFIX,
+            ReusedIds.RENUMBERING_PREFIX,
+            ReusedIds.DETACHED_PREFIX)) {
       String value = backup.getEntry(prefix + record.getId()).value();
       if (value != null && edit.readValue(prefix + record.getId()) == null) {
         edit.writeValue(prefix + record.getId(), value);

@@ -15,6 +15,9 @@ final class RecordHistories {
   /** By id, marks a title whose latest deletion a follower has returned. */
   static final String RETURNED_DELETION_PREFIX = "titles/returned-deletion/";
 
+  private static final String PUBLICATION_FIELD = "publication";
+  private static final String RENUMBERING_FIELD = "renumbering";
+
   private RecordHistories() {}
 
   static TitleHistory signHistory(
@@ -52,10 +55,18 @@ final class RecordHistories {
         && !signer.isAuthentic(formatSignedText(record, history.values()), history.signature())) {
       history = null;
     }
+    Map<String, String> values = history == null ? Map.of() : history.values();
+    Integer originalId = history == null ? null : history.findOriginalId();
+    long renumberingMs = Long.parseLong(values.getOrDefault(RENUMBERING_FIELD, "0"));
+    if (originalId != null
+        && ReusedIds.isRenumberedElsewhere(edit, record, originalId, renumberingMs)) {
+      return false;
+    }
     boolean isMerged = mergeRecord(edit, record, history);
     // Only once, or followers of two catalogues could make them renumber a title without end.
-    if (!isMerged && (history == null || history.findOriginalId() == null)) {
-      TitleRecord renumbered = ReusedIds.renumberRecord(edit, record);
+    if (!isMerged && originalId == null) {
+      long claimMs = DecisionReader.parsePublication(values.get(PUBLICATION_FIELD)).claimMs();
+      TitleRecord renumbered = ReusedIds.renumberRecord(edit, record, claimMs);
       if (renumbered != null) {
         mergeRecord(edit, renumbered, history);
       }
@@ -90,6 +101,9 @@ final class RecordHistories {
 
   private static boolean mergeHistory(
       CatalogueEdit edit, TitleRecord record, @Nullable TitleHistory history) {
+    if (edit.readValue(ReusedIds.DETACHED_PREFIX + record.getId()) != null) {
+      return edit.mergeRecord(record, /* hasDecisions= */ true);
+    }
     if (history == null) {
       return edit.mergeRecord(BackupBounds.assignVersion(edit, record));
     }
@@ -107,25 +121,19 @@ final class RecordHistories {
   /** Followers store the field names. */
   private static Map<String, String> mapFieldsToKeys(TitleRecord record) {
     String name = record.entry().name();
-    return Map.of(
-        "publication",
-        CatalogueEdit.PUBLICATION_PREFIX + record.getId(),
-        "served",
-        Catalogue.SERVED_PREFIX + record.getId(),
-        "yielded",
-        CatalogueEdit.YIELDED_PREFIX + record.getId(),
-        TitleHistory.RETURNED_DELETION_FIELD,
-        RETURNED_DELETION_PREFIX + record.getId(),
-        TitleHistory.ORIGINAL_ID_FIELD,
-        ReusedIds.ORIGINAL_ID_PREFIX + record.getId(),
-        "retention",
-        CatalogueEdit.RETENTION_PREFIX + record.getId(),
-        "withdrawal",
-        CatalogueEdit.WITHDRAWAL_PREFIX + name,
-        "deletion",
-        CatalogueEdit.DELETION_PREFIX + name,
-        "returned",
-        CatalogueEdit.RETURNED_PREFIX + name);
+    int titleId = record.getId();
+    return Map.ofEntries(
+        Map.entry(PUBLICATION_FIELD, CatalogueEdit.PUBLICATION_PREFIX + titleId),
+        Map.entry("served", Catalogue.SERVED_PREFIX + titleId),
+        Map.entry("yielded", CatalogueEdit.YIELDED_PREFIX + titleId),
+        Map.entry(TitleHistory.RETURNED_DELETION_FIELD, RETURNED_DELETION_PREFIX + titleId),
+        Map.entry(TitleHistory.ORIGINAL_ID_FIELD, ReusedIds.ORIGINAL_ID_PREFIX + titleId),
+        Map.entry(RENUMBERING_FIELD, ReusedIds.RENUMBERING_PREFIX + titleId),
+        Map.entry("detached", ReusedIds.DETACHED_PREFIX + titleId),
+        Map.entry("retention", CatalogueEdit.RETENTION_PREFIX + titleId),
+        Map.entry("withdrawal", CatalogueEdit.WITHDRAWAL_PREFIX + name),
+        Map.entry("deletion", CatalogueEdit.DELETION_PREFIX + name),
+        Map.entry("returned", CatalogueEdit.RETURNED_PREFIX + name));
   }
 
   /** Signatures are stored, so this form must never change. */

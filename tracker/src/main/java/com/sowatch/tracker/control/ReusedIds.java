@@ -11,15 +11,50 @@ final class ReusedIds {
   /** By id, the id that the title had before the loss. Servers find its file under that. */
   static final String ORIGINAL_ID_PREFIX = "titles/original-id/";
 
+  /** By id, the time in ms at which the title got that id. */
+  static final String RENUMBERING_PREFIX = "titles/renumbering/";
+
+  /**
+   * By id, marks a replaced title that was returned while its name had a current one. It may be
+   * another cluster's, so it only awaits its deletion, and never affects the name.
+   */
+  static final String DETACHED_PREFIX = "titles/detached/";
+
   private ReusedIds() {}
 
-  /** Returns {@code record} with its new id, or null if its name was reused too. */
-  static @Nullable TitleRecord renumberRecord(CatalogueEdit edit, TitleRecord record) {
+  /** Returns {@code record} with its new id, or null if it must leave its name to another title. */
+  static @Nullable TitleRecord renumberRecord(
+      CatalogueEdit edit, TitleRecord record, long claimMs) {
     var registration = TitleRegistration.fromEntry(record.entry());
-    return findNewId(edit, registration, record.getId()) == null
-            && isNameReused(edit, registration.name())
-        ? null
-        : assignNewId(edit, record);
+    Integer titleId = findNewId(edit, registration, record.getId());
+    boolean isDetached =
+        titleId != null
+            ? edit.readValue(DETACHED_PREFIX + titleId) != null
+            : isNameReused(edit, registration.name())
+                && !BackupBounds.isInLostPeriod(edit, claimMs);
+    if (isDetached && record.deletionEpochSecond() == 0) {
+      return null;
+    }
+    TitleRecord renumbered = assignNewId(edit, record);
+    if (isDetached && titleId == null) {
+      edit.writeValue(DETACHED_PREFIX + renumbered.getId(), "");
+    }
+    return renumbered;
+  }
+
+  /**
+   * Returns whether another cluster has given {@code record} its id at {@code renumberingMs}. This
+   * one has it under {@code originalId} then, although no restore has lost the renumbering.
+   */
+  static boolean isRenumberedElsewhere(
+      CatalogueEdit edit, TitleRecord record, int originalId, long renumberingMs) {
+    TitleRecord original = edit.findRecord(originalId);
+    return edit.findRecord(record.getId()) == null
+        && original != null
+        && original
+            .entry()
+            .equals(TitleRegistration.fromEntry(record.entry()).createEntry(originalId))
+        && !BackupBounds.isInLostPeriod(edit, renumberingMs);
   }
 
   /** Returns {@code record} with its new id, which is the same in every call. */
@@ -30,6 +65,9 @@ final class ReusedIds {
       titleId = edit.allocateId();
       edit.reserveIds(titleId); // Otherwise the merge would skip a block for each title.
       edit.writeValue(ORIGINAL_ID_PREFIX + titleId, Integer.toString(record.getId()));
+      edit.writeValue(
+          RENUMBERING_PREFIX + titleId,
+          Long.toString(edit.decisions.findNextTimeMs(registration.name())));
     }
     return new TitleRecord(
         registration.createEntry(titleId),
@@ -63,7 +101,7 @@ final class ReusedIds {
 
   /**
    * Two clusters with one key ring also have equal ids, so a renumbered title may replace only a
-   * title that was renumbered too, or that a returned history has replaced.
+   * title that was renumbered too, that a returned history has replaced, or that is from a backup.
    */
   private static boolean isNameReused(CatalogueEdit edit, String name) {
     TitleRecord current = edit.findCurrentRecord(name);

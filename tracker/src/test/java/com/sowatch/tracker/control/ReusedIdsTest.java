@@ -6,14 +6,15 @@ import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -56,9 +57,7 @@ class ReusedIdsTest {
         empty.catalogue.mergeRecords(order, signer);
         empty.catalogue.mergeRecords(order, signer);
 
-        // A replaced title is not renumbered once its successor has returned under its own id.
-        assertThat(describeFilm(lost)).endsWith(describeFilm(empty).toArray(String[]::new));
-        assertThat(describeFilm(empty)).hasSizeGreaterThanOrEqualTo(reusedCount);
+        assertThat(describeFilm(empty)).isEqualTo(describeFilm(lost));
         assertThat(empty.catalogue.findTitle("episode 0").title().id()).isZero();
         assertThat(empty.readStates("episode 0")).containsExactly(AVAILABLE);
       }
@@ -66,7 +65,6 @@ class ReusedIdsTest {
   }
 
   @Test
-  @ExpectedFailure("reuse-2")
   void replacedTitleReturnsAfterASuccessorThatKeptItsId() throws Exception {
     MockControlGroup.Node lost = startCluster();
     lost.publishTitle("film", 1);
@@ -129,16 +127,105 @@ class ReusedIdsTest {
     MockControlGroup.Node empty = startCluster();
     empty.publishTitle("episode", 2);
     empty.catalogue.mergeRecords(readRecords(lost), signer);
-    MockControlGroup.Node restored = startCluster();
 
-    lost.createBackup().restoreInto(restored.store, restored.createGuard(), true);
+    MockControlGroup.Node restored = restoreIntoNewCluster(lost.createBackup());
     restored.catalogue.mergeRecords(readRecords(empty), signer);
 
     assertThat(restored.catalogue.findTitle("film")).isEqualTo(empty.catalogue.findTitle("film"));
     assertThat(restored.readStates("episode")).containsExactly(AVAILABLE);
   }
 
+  @Test
+  void anotherClustersReplacedTitleLeavesTheNameAlone() throws Exception {
+    MockControlGroup.Node production = startCluster();
+    CatalogueEntry film = production.publishTitle("film", 1);
+    production.publishTitle("show", 1);
+    MockControlGroup.Node staging = startCluster();
+    staging.publishTitle("film", 2);
+    List<SignedTitleRecord> earlierRecords = readRecords(staging);
+    staging.publishTitle("film", 3);
+
+    for (var state : List.of(AVAILABLE, WITHDRAWN, DELETED)) {
+      staging.changeState("film", state);
+      for (var records : List.of(readRecords(staging), earlierRecords)) {
+        production.catalogue.mergeRecords(records, signer);
+        production.catalogue.mergeRecords(
+            records.stream().map(SignedTitleRecord::withoutHistory).toList(), signer);
+      }
+
+      List<TitleRecord> titles = production.catalogue.listSuccession("film");
+      assertThat(titles).hasSize(2).endsWith(TitleRecord.fromEntry(film));
+      assertThat(titles.getFirst().state()).isEqualTo(state);
+      assertThat(production.catalogue.isDetached(titles.getFirst())).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void titleThatAnotherClusterRenumberedIsRejected(boolean isProductionRestored) throws Exception {
+    MockControlGroup.Node production = startCluster();
+    CatalogueEntry film = production.publishTitle("film", 1);
+    if (isProductionRestored) {
+      production = restoreIntoNewCluster(production.createBackup());
+    }
+    MockControlGroup.Node staging = startCluster();
+    staging.publishTitle("film", 2);
+    staging.changeState("film", DELETED);
+    staging.catalogue.mergeRecords(readRecords(production), signer);
+
+    assertThat(production.catalogue.mergeRecords(readRecords(staging), signer))
+        .containsExactly(0, 1);
+
+    assertThat(production.catalogue.listRecords()).containsExactly(TitleRecord.fromEntry(film));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publicationBetweenABackupAndItsRestoreTakesItsNameAndKeepsItsState(boolean isRestoredAgain)
+      throws Exception {
+    MockControlGroup.Node lost = startCluster();
+    lost.publishTitle("film", 1);
+    ControlBackup backup = lost.createBackup();
+    MockControlGroup.Node empty = startCluster();
+    empty.publishTitle("film", 2);
+    empty.changeState("film", WITHDRAWN);
+    MockControlGroup.Node restored = restoreIntoNewCluster(backup);
+    if (isRestoredAgain) {
+      restored.publishTitle("show", 1);
+      restored = restoreIntoNewCluster(restored.createBackup());
+    }
+
+    restored.catalogue.mergeRecords(readRecords(empty), signer);
+
+    assertThat(describeFilm(restored)).containsExactly("1 WITHDRAWN false", "2 WITHDRAWN true");
+  }
+
+  @Test
+  void publicationsBeforeABackupOrAfterItsRestoreLeaveTheNameAlone() throws Exception {
+    MockControlGroup.Node lost = startCluster();
+    lost.publishTitle("film", 1);
+    MockControlGroup.Node earlier = startCluster();
+    earlier.publishTitle("film", 2);
+    lost.publishTitle("show", 1);
+    MockControlGroup.Node restored = restoreIntoNewCluster(lost.createBackup());
+    MockControlGroup.Node later = startCluster();
+    later.publishTitle("film", 3);
+
+    restored.catalogue.mergeRecords(readRecords(earlier), signer);
+    restored.catalogue.mergeRecords(readRecords(later), signer);
+
+    assertThat(describeFilm(restored)).containsExactly("1 AVAILABLE true");
+  }
+
+  private MockControlGroup.Node restoreIntoNewCluster(ControlBackup backup) throws Exception {
+    MockControlGroup.Node restored = startCluster();
+    backup.restoreInto(restored.store, restored.createGuard(), true);
+    return restored;
+  }
+
   private MockControlGroup.Node startCluster() throws IOException {
+    // Writes to different clusters are ordered by their times in milliseconds.
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
     groups.add(new MockControlGroup(directory));
     return groups.getLast().addNode();
   }
