@@ -129,8 +129,10 @@ final class PackageReader {
       if (masters.isEmpty()) {
         kinds = List.of(mpds, mediaPlaylists);
       }
-    } else if (mpds.isEmpty() && !masters.isEmpty()) {
-      mpds.addAll(listFormatDirectory(root, masters.getFirst(), "dash/", PackageReader::isMpd));
+    } else if (mpds.isEmpty()) {
+      List<String> hlsPaths = kinds.getFirst();
+      mpds.addAll(listFormatDirectory(root, hlsPaths.getFirst(), "dash/", PackageReader::isMpd));
+      kinds = List.of(hlsPaths, mpds);
     }
     // Several of a second format are one for each rendition, and none of them is an entry.
     return kinds.stream().filter(kind -> kind.size() == 1).map(List::getFirst).toList();

@@ -145,6 +145,19 @@ class TitleSourceTest {
   }
 
   @Test
+  void mpdBelowALoneMediaPlaylistIsPublishedFromItsFormatsDirectory() throws IOException {
+    writeMpd("<BaseURL>v.mp4</BaseURL>");
+    writePlaylist("index.m3u8", "#EXTINF:10,\nv.ts");
+    writeFiles(5_000, "v.ts", "dash/v.mp4");
+    Files.move(root.resolve("a.mpd"), root.resolve("dash/a.mpd"));
+
+    FileIndex index = publishDirectory();
+
+    assertThat(index.files().getFirst().path()).isEqualTo("index.m3u8");
+    assertThat(listPathsInPieces(index)).contains("dash/v.mp4", "v.ts");
+  }
+
+  @Test
   void renditionsBecomeTracksWithTheirOwnPace() throws IOException {
     writeText(
         "master.m3u8",
