@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,10 +19,17 @@ import org.slf4j.LoggerFactory;
 public final class TrackerDiscovery implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TrackerDiscovery.class);
 
+  /** Reads the URLs that the configuration has now. */
+  @FunctionalInterface
+  public interface UrlReader {
+    List<URI> readUrls() throws IOException;
+  }
+
   private final AdminClient client;
-  private final List<URI> configuredUrls;
   private final Thread thread;
   private volatile boolean isReachable;
+  private volatile @Nullable UrlReader urlReader;
+  private List<URI> configuredUrls;
   private List<URI> memberUrls = List.of();
 
   public TrackerDiscovery(AdminClient client, Duration interval) {
@@ -33,6 +42,11 @@ public final class TrackerDiscovery implements AutoCloseable {
   /** Returns whether a tracker answered the latest poll. */
   public boolean isReachable() {
     return isReachable;
+  }
+
+  /** Polls {@code reader} while no tracker answers, since restored ones may have other URLs. */
+  public void setUrlReader(UrlReader reader) {
+    urlReader = reader;
   }
 
   @Override
@@ -51,10 +65,29 @@ public final class TrackerDiscovery implements AutoCloseable {
           isReachable = e instanceof HttpError error && error.getStatus() == 404;
           LOGGER.debug("Cannot list the trackers: {}", e.getMessage());
         }
+        if (!isReachable) {
+          reloadConfiguredUrls();
+        }
         Thread.sleep(interval);
       }
     } catch (InterruptedException _) {
       LOGGER.debug("The discovery of trackers has ended");
+    }
+  }
+
+  private void reloadConfiguredUrls() {
+    UrlReader reader = urlReader;
+    try {
+      List<URI> urls = reader == null ? configuredUrls : reader.readUrls();
+      if (!Set.copyOf(urls).equals(Set.copyOf(configuredUrls))) {
+        LOGGER.info("trackers.urls has changed to {}", urls);
+        configuredUrls = urls;
+        memberUrls = List.of();
+        // The earlier URLs stay until a tracker answers, in case the new ones are wrong.
+        client.setUrls(Stream.concat(urls.stream(), client.getUrls().stream()).distinct().toList());
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      LOGGER.warn("No tracker answers, and trackers.urls cannot be read: {}", e.getMessage());
     }
   }
 

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class TrackerDiscoveryTest {
@@ -32,6 +33,29 @@ class TrackerDiscoveryTest {
       await().until(discovery::isReachable);
       replacement.close();
       await().until(() -> !discovery.isReachable());
+    }
+  }
+
+  @Test
+  void correctedUrlsAreUsedOnceNoTrackerAnswers() throws IOException {
+    try (HttpService configured = startTracker();
+        HttpService restored = startTracker();
+        var client =
+            new AdminClient(new AdminSettings(List.of(getUrl(configured)), null), () -> "");
+        var discovery = new TrackerDiscovery(client, Duration.ofMillis(20))) {
+      var readCount = new AtomicInteger();
+      await().until(discovery::isReachable);
+      discovery.setUrlReader(() -> {
+        if (readCount.incrementAndGet() == 1) {
+          throw new IllegalArgumentException("the file is incomplete");
+        }
+        return List.of(getUrl(restored));
+      });
+      await().during(Duration.ofMillis(200)).until(() -> readCount.get() == 0);
+
+      configured.close();
+
+      await().until(() -> client.getUrls().contains(getUrl(restored)) && discovery.isReachable());
     }
   }
 

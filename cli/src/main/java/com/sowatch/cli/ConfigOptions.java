@@ -38,6 +38,10 @@ public final class ConfigOptions {
     JsonNode describeConfig(T config) throws IOException;
   }
 
+  public Path getFile() {
+    return file;
+  }
+
   /** Starts the role and runs it until SIGTERM or SIGINT, or only prints its configuration. */
   public <T extends Record> int runRole(String role, Class<T> type, RoleStarter<T> starter)
       throws Exception {

@@ -67,6 +67,7 @@ public final class ContentServer implements AutoCloseable {
   private final SecureRandom random = new SecureRandom();
   private final ReloadingSecret<Credential> credential;
   private final ReloadingSecret<AccessKeys> accessKeys;
+  private final TrackerDiscovery discovery;
   private final ContentDirectory content;
   private final ContentScanner scanner;
   private final TitleReadPool readPool;
@@ -103,7 +104,7 @@ public final class ContentServer implements AutoCloseable {
         resources.push(
             new AdminClient(
                 config.trackers().shuffleUrls(), () -> credential.readValue().toText()));
-    resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
+    discovery = resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
     long serverId = credential.readValue().token().peerId();
     Path catalogueFile = CatalogueFile.resolvePath(config.contentDirectory(), serverId);
     catalogue = resources.push(new CatalogueFollower(admin, catalogueFile));
@@ -170,6 +171,11 @@ public final class ContentServer implements AutoCloseable {
   public static ContentServer start(ServerConfig config, SourceInterceptor interceptor)
       throws IOException {
     return CloseStack.createOrClose(resources -> new ContentServer(config, interceptor, resources));
+  }
+
+  /** See {@link TrackerDiscovery#setUrlReader}. */
+  public void setTrackerUrlReader(TrackerDiscovery.UrlReader reader) {
+    discovery.setUrlReader(reader);
   }
 
   public Endpoint getAddress() {

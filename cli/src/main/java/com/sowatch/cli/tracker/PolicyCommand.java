@@ -92,18 +92,10 @@ public final class PolicyCommand {
               paramLabel = "PERCENT",
               description = "Of the bytes that viewers fetch; 0 is off.")
           int percent,
-      @Mixin AdminOptions admin,
-      @Mixin OutputOptions output)
+      @Mixin LeverOptions options)
       throws IOException {
-    try (AdminClient client = admin.createClient()) {
-      printPolicy(
-          client.sendJson(
-              "PUT",
-              "/v1/policy/copy-budget",
-              Map.of("copy_budget_percent", percent),
-              JsonNode.class),
-          output);
-    }
+    int value = selectValue("PERCENT", percent, 0, options);
+    putSetting("copy-budget", Map.of("copy_budget_percent", value), options);
   }
 
   @Command(name = "traversal", description = "Set how peers behind NAT are treated.")
@@ -112,13 +104,26 @@ public final class PolicyCommand {
               paramLabel = "MODE",
               description = "on; off, for open peers only; or blind, to rank without reachability.")
           String mode,
-      @Mixin AdminOptions admin,
-      @Mixin OutputOptions output)
+      @Mixin LeverOptions options)
       throws IOException {
-    try (AdminClient client = admin.createClient()) {
+    putSetting("traversal", Map.of("traversal", selectValue("MODE", mode, "on", options)), options);
+  }
+
+  /** Trackers keep no earlier value of a setting, so an undo restores its default. */
+  private static <T> T selectValue(String label, T value, T defaultValue, LeverOptions options) {
+    if (options.isUndo && value.equals(defaultValue)) {
+      throw new IllegalArgumentException(
+          "%s is the default, %s, which --undo restores; set another value without --undo"
+              .formatted(label, defaultValue));
+    }
+    return options.isUndo ? defaultValue : value;
+  }
+
+  private static void putSetting(String name, Object body, LeverOptions options)
+      throws IOException {
+    try (AdminClient client = options.admin.createClient()) {
       printPolicy(
-          client.sendJson("PUT", "/v1/policy/traversal", Map.of("traversal", mode), JsonNode.class),
-          output);
+          client.sendJson("PUT", "/v1/policy/" + name, body, JsonNode.class), options.output);
     }
   }
 

@@ -166,6 +166,19 @@ class AdminApiTest {
   }
 
   @Test
+  void undoRestoresTheDefaultTraversalAndCopyBudget() {
+    CommandRunner runner = single.runner;
+    String original = runner.runCommand("policy", "show");
+    runner.runCommand("policy", "traversal", "off");
+    runner.runCommand("policy", "copy-budget", 25);
+
+    assertThat(runner.runCommand("policy", "traversal", "off", "--undo")).isNotEqualTo(original);
+    assertThat(runner.runCommand("policy", "copy-budget", 25, "--undo")).isEqualTo(original);
+    assertThat(runner.tryCommand("policy", "traversal", "on", "--undo").errors())
+        .contains("MODE is the default");
+  }
+
+  @Test
   void keyRingIsNeverOverwritten() throws IOException {
     String keys = Files.readString(single.getKeyFile());
     Path file = single.getKeyFile();
