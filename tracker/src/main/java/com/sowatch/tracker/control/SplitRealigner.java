@@ -6,6 +6,7 @@ import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.protocol.Json;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +19,35 @@ public record SplitRealigner(ControlStore store, Supplier<Topology> topologies) 
   private static final String SAMPLE_KEY = "split-codes";
   private static final int SAMPLE_SIZE = 64;
 
-  /** Some locality codes of the map for which the splits were made. */
-  record CodeSample(long mapVersion, int groupCount, Map<String, Integer> codesByName) {
+  /**
+   * Some locality codes of the map for which the splits were made.
+   *
+   * @param largest of the later map with the most PIDs, for which newer splits may have been made
+   */
+  record CodeSample(
+      long mapVersion,
+      int groupCount,
+      Map<String, Integer> codesByName,
+      @Nullable CodeSample largest) {
     static CodeSample fromTopology(Topology topology) {
       Map<String, Integer> codesByName = new TreeMap<>();
       int groupCount = topology.getGroupCount();
       for (int group = 0; group < groupCount; group += Math.ceilDiv(groupCount, SAMPLE_SIZE)) {
         codesByName.put(topology.getGroupName(group), topology.getLocalityCode(group));
       }
-      return new CodeSample(topology.getVersion(), groupCount, codesByName);
+      return new CodeSample(topology.getVersion(), groupCount, codesByName, null);
+    }
+
+    /** Returns the sample to store once {@code topology} is the current map. */
+    CodeSample advanceTo(Topology topology) {
+      if (isOutdatedBy(topology)) {
+        return fromTopology(topology);
+      }
+      CodeSample latest = Objects.requireNonNullElse(largest, this);
+      return topology.getVersion() > latest.mapVersion
+              && topology.getGroupCount() > latest.groupCount
+          ? new CodeSample(mapVersion, groupCount, codesByName, fromTopology(topology))
+          : this;
     }
 
     boolean isOutdatedBy(Topology topology) {
@@ -42,7 +63,8 @@ public record SplitRealigner(ControlStore store, Supplier<Topology> topologies) 
         retainedCount += code == null ? 0 : 1;
       }
       return 4 * retainedCount < 3 * codesByName.size()
-          || topology.getGroupCount() >= 2 * groupCount;
+          || topology.getGroupCount() >= 2 * groupCount
+          || (largest != null && largest.isOutdatedBy(topology));
     }
   }
 
@@ -55,9 +77,12 @@ public record SplitRealigner(ControlStore store, Supplier<Topology> topologies) 
       String sample = draft.getValue(SAMPLE_KEY);
       String layout = draft.getValue(ControlPlane.LAYOUT_KEY);
       if (layout != null && isUpdateDue(sample, topology)) {
-        draft.putValue(SAMPLE_KEY, Json.toText(CodeSample.fromTopology(topology)));
+        CodeSample old = sample == null ? null : Json.MAPPER.readValue(sample, CodeSample.class);
+        draft.putValue(
+            SAMPLE_KEY,
+            Json.toText(old == null ? CodeSample.fromTopology(topology) : old.advanceTo(topology)));
         Layout oldLayout = Json.MAPPER.readValue(layout, Layout.class);
-        if (sample != null && !oldLayout.splits().isEmpty()) {
+        if (old != null && old.isOutdatedBy(topology) && !oldLayout.splits().isEmpty()) {
           draft.putValue(ControlPlane.LAYOUT_KEY, Json.toText(realignLayout(oldLayout, topology)));
         }
       }
@@ -67,11 +92,12 @@ public record SplitRealigner(ControlStore store, Supplier<Topology> topologies) 
 
   /** Makes the control leader divide all split titles anew, whatever map it has. */
   static void requestRealignment(ControlStore.Draft draft) {
-    draft.putValue(SAMPLE_KEY, Json.toText(new CodeSample(-1, 0, Map.of())));
+    draft.putValue(SAMPLE_KEY, Json.toText(new CodeSample(-1, 0, Map.of(), null)));
   }
 
   private static boolean isUpdateDue(@Nullable String sample, Topology topology) {
-    return sample == null || Json.MAPPER.readValue(sample, CodeSample.class).isOutdatedBy(topology);
+    CodeSample old = sample == null ? null : Json.MAPPER.readValue(sample, CodeSample.class);
+    return old == null || !old.advanceTo(topology).equals(old);
   }
 
   private static Layout realignLayout(Layout layout, Topology topology) {

@@ -17,11 +17,28 @@ class SplitRealignerTest {
         .isEqualTo(isOutdated);
   }
 
+  @ParameterizedTest
+  @CsvSource({"87, false", "48, true"})
+  void removalOfAddedPidsOutdatesSplits(int remainingCount, boolean isOutdated) {
+    MapTopology original = createTopology(48);
+    MapTopology larger = original.deriveVersion(2, createTopology(88).getMaps());
+    MapTopology smaller = larger.deriveVersion(3, createTopology(remainingCount).getMaps());
+    var sample = SplitRealigner.CodeSample.fromTopology(original);
+    assertThat(sample.isOutdatedBy(larger)).isFalse();
+
+    assertThat(sample.advanceTo(larger).isOutdatedBy(smaller)).isEqualTo(isOutdated);
+  }
+
   private static MapTopology createTopology(int pidCount) {
     var builder = MapTopology.createBuilder();
     for (int group = 0; group < pidCount; group++) {
-      builder.addPid("isp%d:%02d".formatted(group / 8, group), "10." + group + ".0.0/16");
+      builder.addPid("isp%d:%02d".formatted(findIsp(group), group), "10." + group + ".0.0/16");
     }
-    return builder.setCosts((source, target) -> source / 8 == target / 8 ? 1 : 50).build(1);
+    return builder.setCosts((source, target) -> findIsp(source) == findIsp(target) ? 1 : 50).build(1);
+  }
+
+  /** Groups beyond the first 48 extend the last ISP, and so inherit locality codes. */
+  private static int findIsp(int group) {
+    return Math.min(group / 8, 5);
   }
 }
