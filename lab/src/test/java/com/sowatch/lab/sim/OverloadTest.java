@@ -74,6 +74,26 @@ class OverloadTest {
         .isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
   }
 
+  @ExpectedFailure("K18")
+  @Test
+  void membersAtElevenTimesTheCpuDisplaceNoServer() throws IOException {
+    Measurements run = runScenario("cpu_limit: 0.09", "");
+
+    assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
+  }
+
+  @ExpectedFailure("W2")
+  @Test
+  void needsDuringACutOfAllTrackersCountAsUnanswered() throws IOException {
+    Measurements run =
+        runScenario(
+            "",
+            "{at: 10s, event: partition_tracker, tracker: all, duration: 10s, traffic: clients}");
+
+    assertThat(sumSeries(run, Metric.UNANSWERED_NEEDS, 10, 17))
+        .isGreaterThan(sumSeries(run, Metric.ANSWER_NEEDS, 10, 17) * 9 / 10);
+  }
+
   @ExpectedFailure("K27")
   @Test
   void successorWithLateCommitsExpiresNoSource() throws IOException {

@@ -34,7 +34,9 @@ class SplitRealignerTest {
     for (int group = 0; group < pidCount; group++) {
       builder.addPid("isp%d:%02d".formatted(findIsp(group), group), "10." + group + ".0.0/16");
     }
-    return builder.setCosts((source, target) -> findIsp(source) == findIsp(target) ? 1 : 50).build(1);
+    return builder
+        .setCosts((source, target) -> findIsp(source) == findIsp(target) ? 1 : 50)
+        .build(1);
   }
 
   /** Groups beyond the first 48 extend the last ISP, and so inherit locality codes. */
