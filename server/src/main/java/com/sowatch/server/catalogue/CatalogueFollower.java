@@ -12,7 +12,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueChanges;
-import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleRecord;
@@ -99,7 +98,7 @@ public final class CatalogueFollower implements AutoCloseable {
   private volatile int activeKeyId;
   private volatile @Nullable String samplePass;
   private volatile boolean isResigningSpread = true;
-  private volatile Map<CatalogueEntry, Integer> rejectedNewIds = Map.of();
+  private volatile FormerIds formerIds = new FormerIds(List.of());
   private final LogThrottle throttle = new LogThrottle();
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
 
@@ -224,10 +223,8 @@ public final class CatalogueFollower implements AutoCloseable {
     return signed == null ? null : signed.history();
   }
 
-  /** Returns another id that the title's file may have since a renumbering, or null. */
-  @Nullable Integer findFormerId(CatalogueEntry entry) {
-    TitleHistory history = findHistory(entry.title().id());
-    return rejectedNewIds.getOrDefault(entry, history == null ? null : history.findOriginalId());
+  Set<Integer> findFormerIds(int titleId) {
+    return formerIds.findIds(records.get(titleId));
   }
 
   /** Returns the record of the last title that had {@code name}, in any state. */
@@ -311,7 +308,7 @@ public final class CatalogueFollower implements AutoCloseable {
         || nowMs >= reconciliationMs) {
       reconcileRecords();
     }
-    rejectedNewIds = RecordConflicts.findNewIds(inactiveRecords);
+    formerIds = new FormerIds(inactiveRecords);
     confirmedPollNumber = pollNumber;
     return true;
   }

@@ -1,10 +1,7 @@
 package com.sowatch.server.catalogue;
 
-import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
-import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleRecord;
-import com.sowatch.admin.TitleRegistration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -121,21 +118,6 @@ final class RecordConflicts {
                   : !other.record().equals(record);
         })
         .toList();
-  }
-
-  /** Returns the ids of the renumbered {@code records}, by their entries before that. */
-  static Map<CatalogueEntry, Integer> findNewIds(Collection<CatalogueFile.InactiveRecord> records) {
-    Map<CatalogueEntry, Integer> newIds = new HashMap<>();
-    for (CatalogueFile.InactiveRecord inactive : records) {
-      TitleHistory history = inactive.signed().history();
-      Integer originalId = history == null ? null : history.findOriginalId();
-      if (originalId != null) {
-        TitleRecord record = inactive.signed().record();
-        newIds.put(
-            TitleRegistration.fromEntry(record.entry()).createEntry(originalId), record.getId());
-      }
-    }
-    return newIds;
   }
 
   /**

@@ -1,6 +1,8 @@
 package com.sowatch.server.catalogue;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleHistory;
@@ -32,6 +34,7 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -105,7 +108,8 @@ public final class TitleSynchronizer implements AutoCloseable {
   private final Map<Integer, Backoff> backoffs = new ConcurrentHashMap<>();
   private final Map<Integer, Deletion> deletions = new ConcurrentHashMap<>();
   private final Map<Integer, Confirmation> unconfirmedDeletions = new HashMap<>();
-  private Map<CatalogueEntry, Integer> searchedIds = Map.of();
+  private final AtomicBoolean isCleaningUp = new AtomicBoolean();
+  private SetMultimap<CatalogueEntry, Integer> searchedIds = HashMultimap.create();
 
   public TitleSynchronizer(
       CatalogueFollower catalogue, AdminClient admin, TitleCopier copier, Settings settings) {
@@ -127,8 +131,11 @@ public final class TitleSynchronizer implements AutoCloseable {
   private void planUntilInterrupted() {
     try {
       for (long round = 0; ; round++) {
-        if (round % CLEANUP_ROUND_COUNT == 0) {
-          deleteOrphanedFiles();
+        if (round % CLEANUP_ROUND_COUNT == 0 && isCleaningUp.compareAndSet(false, true)) {
+          startTask(() -> {
+            deleteOrphanedFiles();
+            isCleaningUp.set(false);
+          });
         }
         List<TitleRecord> records = catalogue.listRecords();
         adoptFiles(records, round % CLEANUP_ROUND_COUNT == 0);
@@ -175,13 +182,11 @@ public final class TitleSynchronizer implements AutoCloseable {
 
   /** Looks for the files of renumbered titles, if those have changed or {@code isForced} is set. */
   private void adoptFiles(List<TitleRecord> records, boolean isForced) {
-    Map<CatalogueEntry, Integer> formerIds = new HashMap<>();
+    SetMultimap<CatalogueEntry, Integer> formerIds = HashMultimap.create();
     for (TitleRecord record : records) {
-      Integer formerId = catalogue.findFormerId(record.entry());
-      if (formerId != null
-          && record.state() != TitleRecord.State.DELETED
+      if (record.state() != TitleRecord.State.DELETED
           && !isComplete(record, settings.fileVersions.apply(record.getId()))) {
-        formerIds.put(record.entry(), formerId);
+        formerIds.putAll(record.entry(), catalogue.findFormerIds(record.getId()));
       }
     }
     boolean isChanged = !formerIds.equals(searchedIds);
@@ -281,8 +286,7 @@ public final class TitleSynchronizer implements AutoCloseable {
         copier.quarantineUnreadableFile(entry); // The first read errors may be transient.
       }
       deleteFile(entry);
-      Integer formerId = catalogue.findFormerId(entry);
-      if (formerId != null) {
+      for (Integer formerId : catalogue.findFormerIds(titleId)) {
         for (Path path : copier.listFilesById().get(formerId.toString())) {
           if (!copier.adoptFile(path, entry, formerId, catalogue.findRecord(formerId))) {
             throw new IOException("the file of its former id " + formerId + " is being written");

@@ -40,7 +40,7 @@ class TitleSynchronizerTest {
 
   private final CloseStack resources = new CloseStack();
 
-  /** The planning thread, and each thread that has started a copy. */
+  /** The planning thread, and each thread that has started a copy or found a partial file. */
   private final Set<Thread> activeThreads = ConcurrentHashMap.newKeySet();
 
   @TempDir private Path directory;
@@ -124,6 +124,20 @@ class TitleSynchronizerTest {
     startSynchronizer(follower, _ -> false);
 
     waitUntilFileExists(0);
+  }
+
+  @Test
+  void fileFollowsASecondRenumbering() throws Exception {
+    writeFile(100);
+    addRenumberedTitle(100, 0);
+    CatalogueFollower follower = startFollower();
+    addTitle(200, "film 100");
+    tracker.addTitle(100, "other");
+    tracker.historiesById.put(200, tracker.historiesById.remove(100));
+
+    startSynchronizer(follower, _ -> false);
+
+    waitUntilFileExists(200);
   }
 
   @Test

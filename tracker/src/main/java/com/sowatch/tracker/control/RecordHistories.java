@@ -40,7 +40,7 @@ final class RecordHistories {
     if (mergeHistory(edit, record, history)) {
       return record.getId();
     }
-    TitleRecord renumbered = ReusedIds.assignNewId(edit, record);
+    TitleRecord renumbered = ReusedIds.assignNewId(edit, record, record.getId());
     mergeHistory(edit, renumbered, history);
     return renumbered.getId();
   }
@@ -63,10 +63,11 @@ final class RecordHistories {
       return false;
     }
     boolean isMerged = mergeRecord(edit, record, history);
-    // Only once, or followers of two catalogues could make them renumber a title without end.
-    if (!isMerged && originalId == null) {
+    if (!isMerged) {
+      // By its first id, or followers of two catalogues could make them renumber it without end.
+      int firstId = originalId == null ? record.getId() : originalId;
       long claimMs = DecisionReader.parsePublication(values.get(PUBLICATION_FIELD)).claimMs();
-      TitleRecord renumbered = ReusedIds.renumberRecord(edit, record, claimMs);
+      TitleRecord renumbered = ReusedIds.renumberRecord(edit, record, firstId, claimMs);
       if (renumbered != null) {
         mergeRecord(edit, renumbered, history);
       }

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a returned title a new id if the catalogue has used its own for another since the loss. */
 final class ReusedIds {
-  /** By id, the id that the title had before the loss. Servers find its file under that. */
+  /**
+   * By id, the title's first id, which further renumberings keep. Servers find its file by that.
+   */
   static final String ORIGINAL_ID_PREFIX = "titles/original-id/";
 
   /** By id, the time in ms at which the title got that id. */
@@ -24,9 +26,9 @@ final class ReusedIds {
 
   /** Returns {@code record} with its new id, or null if it must leave its name to another title. */
   static @Nullable TitleRecord renumberRecord(
-      CatalogueEdit edit, TitleRecord record, long claimMs) {
+      CatalogueEdit edit, TitleRecord record, int originalId, long claimMs) {
     var registration = TitleRegistration.fromEntry(record.entry());
-    Integer titleId = findNewId(edit, registration, record.getId());
+    Integer titleId = findNewId(edit, registration, originalId);
     boolean isDetached =
         titleId != null
             ? edit.readValue(DETACHED_PREFIX + titleId) != null
@@ -35,7 +37,7 @@ final class ReusedIds {
     if (isDetached && record.deletionEpochSecond() == 0) {
       return null;
     }
-    TitleRecord renumbered = assignNewId(edit, record);
+    TitleRecord renumbered = assignNewId(edit, record, originalId);
     if (isDetached && titleId == null) {
       edit.writeValue(DETACHED_PREFIX + renumbered.getId(), "");
     }
@@ -49,7 +51,8 @@ final class ReusedIds {
   static boolean isRenumberedElsewhere(
       CatalogueEdit edit, TitleRecord record, int originalId, long renumberingMs) {
     TitleRecord original = edit.findRecord(originalId);
-    return edit.findRecord(record.getId()) == null
+    TitleRecord known = edit.findRecord(record.getId());
+    return (known == null || !known.entry().equals(record.entry()))
         && original != null
         && original
             .entry()
@@ -58,13 +61,13 @@ final class ReusedIds {
   }
 
   /** Returns {@code record} with its new id, which is the same in every call. */
-  static TitleRecord assignNewId(CatalogueEdit edit, TitleRecord record) {
+  static TitleRecord assignNewId(CatalogueEdit edit, TitleRecord record, int originalId) {
     var registration = TitleRegistration.fromEntry(record.entry());
-    Integer titleId = findNewId(edit, registration, record.getId());
+    Integer titleId = findNewId(edit, registration, originalId);
     if (titleId == null) {
       titleId = edit.allocateId();
       edit.reserveIds(titleId); // Otherwise the merge would skip a block for each title.
-      edit.writeValue(ORIGINAL_ID_PREFIX + titleId, Integer.toString(record.getId()));
+      edit.writeValue(ORIGINAL_ID_PREFIX + titleId, Integer.toString(originalId));
       edit.writeValue(
           RENUMBERING_PREFIX + titleId,
           Long.toString(edit.decisions.findNextTimeMs(registration.name())));

@@ -77,6 +77,26 @@ class ReusedIdsTest {
     assertThat(describeFilm(empty)).isEqualTo(describeFilm(lost));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void titleKeepsItsStateThroughASecondReuse(boolean isOldestFirst) throws Exception {
+    MockControlGroup.Node lost = startCluster();
+    lost.publishTitle("film", 1);
+    MockControlGroup.Node first = startCluster();
+    first.publishTitle("episode", 2);
+    first.catalogue.mergeRecords(readRecords(lost), signer);
+    first.changeState("film", WITHDRAWN);
+    MockControlGroup.Node second = startCluster();
+    second.publishTitle("clip 0", 3);
+    second.publishTitle("clip 1", 3);
+
+    for (var source : isOldestFirst ? List.of(lost, first, first) : List.of(first, lost, first)) {
+      second.catalogue.mergeRecords(readRecords(source), signer);
+    }
+
+    assertThat(describeFilm(second)).containsExactly("1 WITHDRAWN true");
+  }
+
   @Test
   void eachRenumberingUsesOneId() throws Exception {
     MockControlGroup.Node lost = startCluster();
