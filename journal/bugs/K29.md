@@ -24,12 +24,14 @@ Found by a model running real transfers ([bytes-mode.md](../bytes-mode.md)): 0.6
 
 **Failed attempts,** at 400 ms with two runs sharing the cores. Keeping only the transfer that had itself shown slow start left 12.9% late, since used connections pause too. Also sparing it the comparison with a server lowered the server share to 65%, but made 23.1% late: a used connection to a server does rescue a new peer's piece.
 
-**A later cause: the server's send buffer** ([playback-7](playback-7.md)). On idle servers 400 ms away, without loss, four viewers' first pieces took 4.7 to 4.9 s, and 6 pieces were late. With that fix they took 3.5 to 3.6 s, and none was late (one run each; the table was not measured again). At 600 ms a first piece still takes 5.4 s, and a viewer without trackers gets 3.6 of 4 Mbit/s.
+**A later cause: the server's send buffer** ([playback-7](playback-7.md)). On idle servers 400 ms away, without loss, four viewers' first pieces took 4.7 to 4.9 s, and 6 pieces were late. With that fix they took 3.5 to 3.6 s, and none was late (one run each; the table was not measured again). At 600 ms a first piece still takes about 5 s.
 
-The limit of 5.6 s for a connection was left: by arithmetic, a title cannot open above 6.7 s anyway.
+**Fixed: without trackers, a reader waited for every fourth piece.** A server was asked directly only at a piece's turn. Once a list is overdue and the server is over 200 ms away, a reader's turns now come 4 s earlier. In 100 s, readers without a buffer at 300, 450, 600 and 800 ms waited 0.8, 2.4, 3.8 and 5.8 s after their third piece before, and 0.1 s each afterwards (one run). A seek then wastes one more piece.
 
-No timeout can make the remaining pieces punctual. Smaller pieces or a larger initial window on servers should, and were not measured.
+**Open: round trips of seconds.** On real processes, the first 2 MB took 9 s at a round trip of 1 s, and 65 s at 3 s. At 5 s only 114 kB arrived in 180 s, and the server also dropped a plain HTTPS client. So raising the viewer's 5.6 s for a connection would not make such a path usable, and it was left. The server's timeouts (4 s without progress, 20 s idle, 30 s for a direct upload) would have to grow too, and they keep stalled clients from holding its slots.
+
+**Open: first pieces.** A new connection needs 3 round trips for its first byte and 7 doublings for 2 MB, which is over 4 s at 400 ms. No timeout can make those pieces punctual. Smaller pieces or a larger initial window on servers should, and were not measured.
 
 **Cost.** On such a path, a source that dies late in a transfer is replaced only after four silent round trips.
 
-**Tests.** In `SlowPathTest`, `pauseOnALongPathDoesNotCauseAnotherSlowStart`, `slowPeerOnALongPathIsReplacedAfterALatePiece` and `firstPieceKeepsADistantServerThatHasAcceptedItsConnection` each failed without its part. `noPieceIsLateAtARoundTripOf400Ms` is an expected failure; the same at 100 ms passes.
+**Tests.** In `SlowPathTest`, `pauseOnALongPathDoesNotCauseAnotherSlowStart`, `slowPeerOnALongPathIsReplacedAfterALatePiece` and `firstPieceKeepsADistantServerThatHasAcceptedItsConnection` each failed without its part, as did `TrackerOutageTest.readerWithoutABufferDoesNotWaitForADistantServer`. `noPieceIsLateAtARoundTripOf400Ms` is an expected failure; the same at 100 ms passes.

@@ -27,6 +27,11 @@ interface DownloadEnvironment extends ViewerEnvironment {
   }
 
   @Override
+  default double getArrivalBytesPerMs(Transfer transfer) {
+    return PieceTransfers.getDownload(transfer).getArrivalBytesPerMs();
+  }
+
+  @Override
   default boolean isRetryInvited(Transfer transfer) {
     return PieceTransfers.getDownload(transfer).isRetryInvited();
   }

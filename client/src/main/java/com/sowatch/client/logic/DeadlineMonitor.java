@@ -14,7 +14,7 @@ final class DeadlineMonitor {
   private static final int FIRST_VERDICT_MS = 700;
 
   /** A rate that grows by this factor between checks says nothing yet about the source's link. */
-  private static final double SLOW_START_GROWTH = 1.6;
+  static final double SLOW_START_GROWTH = 1.6;
 
   private static final int SLOW_START_ROUND_TRIP_COUNT = 7;
   private static final int MIN_SLOW_START_MS = 1_400;
@@ -50,7 +50,7 @@ final class DeadlineMonitor {
   private static final double RATE_TOLERANCE = 0.9;
 
   /** On a full link, a transfer's rate varies by this factor around an equal share. */
-  private static final double MAX_SHARE_VARIATION = 1.5;
+  static final double MAX_SHARE_VARIATION = 1.5;
 
   /** A comparison, a new connection or a lost packet can take a transfer's share for this long. */
   private static final int MAX_CONTENTION_MS = 2_500;
@@ -64,6 +64,7 @@ final class DeadlineMonitor {
   private final Downlink downlink;
   private int connectTimeoutCount;
   private boolean wasPieceLate;
+  private boolean isServerDistant;
 
   /** Two slow sources in a row suggest that the viewer's own link is the slow one. */
   private int slowSourceCount;
@@ -197,7 +198,7 @@ final class DeadlineMonitor {
               lastSafeMs);
     } else if (nowMs < job.firstVerdictMs) {
       job.checkMs = Math.max(job.firstVerdictMs, nowMs + spacingMs);
-    } else if (isInSlowStart) {
+    } else if (isInSlowStart || isRecovering(job, transfer, bytesPerMs, nowMs)) {
       job.checkMs = nowMs + spacingMs;
     } else if (isReplacementUseless(job, transfer, receivedBytes, nowMs)) {
       job.isKeptSlow = true;
@@ -244,6 +245,13 @@ final class DeadlineMonitor {
     return wasLinkLimited(job, nowMs)
         && (bytesPerMs > 0 || (isContended && nowMs - job.lastProgressMs < FIRST_VERDICT_MS))
         && (slackMs < 0 || (isContended && slackMs > getSwitchMs() + 2 * MIN_CHECK_SPACING_MS));
+  }
+
+  /** Returns whether a starved transfer is speeding up, now that it has the downlink to itself. */
+  private boolean isRecovering(PieceJob job, Transfer transfer, double bytesPerMs, long nowMs) {
+    return nowMs < transfer.recoveryEndMs
+        && downlink.getTransferCount() == 1
+        && bytesPerMs > SLOW_START_GROWTH * job.lastBytesPerMs;
   }
 
   static boolean wasLinkLimited(PieceJob job, long nowMs) {
@@ -324,6 +332,9 @@ final class DeadlineMonitor {
     connectTimeoutCount = 0;
     stallTimeoutMs -= stallTimeoutMs / 4;
     wasPieceLate = job.isLate(nowMs);
+    if (transfer.getSource().isServer()) {
+      isServerDistant = job.serverRoundTripMs > MAX_SHORT_ROUND_TRIP_MS;
+    }
     // The first byte came before the check that followed the last silent one.
     long delayMs = job.silentUntilMs - transfer.startedMs + MIN_CHECK_SPACING_MS;
     int roundTripMs = getPathRoundTripMs(job);
@@ -339,6 +350,11 @@ final class DeadlineMonitor {
     }
   }
 
+  /** Returns whether the latest server to complete a piece had a long round trip. */
+  boolean isServerDistant() {
+    return isServerDistant;
+  }
+
   /** Returns whether the job's transfer will be late at the rate of its latest check. */
   boolean isLagging(PieceJob job, Transfer transfer, long nowMs) {
     // A comparison would make a piece late that is only at risk.
@@ -351,6 +367,7 @@ final class DeadlineMonitor {
             && wasLinkLimited(job, nowMs);
     return nowMs >= job.firstVerdictMs
         && !isDisplaced
+        && nowMs >= transfer.recoveryEndMs
         && job.lastBytesPerMs > 0
         && !downlink.isSlotRate(job.lastBytesPerMs)
         && transfer.getLength() - job.lastReceivedBytes

@@ -54,6 +54,11 @@ final class Downlink {
 
   private double peakBytesPerMs;
 
+  private double latestArrivalBytesPerMs;
+
+  /** The lower of the last two. One alone may be of bytes that had queued behind a lost packet. */
+  private double arrivalBytesPerMs;
+
   Downlink(long slotBitsPerSecond) {
     slotBytesPerMs = slotBitsPerSecond / 8_000.0;
   }
@@ -113,6 +118,12 @@ final class Downlink {
     }
   }
 
+  /** Takes the {@link TransferEnvironment#getArrivalBytesPerMs} of a completed transfer. */
+  void recordArrivalRate(double bytesPerMs) {
+    arrivalBytesPerMs = Math.min(latestArrivalBytesPerMs, bytesPerMs);
+    latestArrivalBytesPerMs = bytesPerMs;
+  }
+
   /** Returns whether one more transfer, which playback does not need, would delay none. */
   boolean hasSpareCapacity(int pieceBytes) {
     return transferCount
@@ -126,6 +137,11 @@ final class Downlink {
   boolean canOverlap(int pieceBytes) {
     return countTimelyTransfers(pieceBytes) > 1
         || (!isOverlapSlow && peakBytesPerMs >= slotBytesPerMs);
+  }
+
+  /** On a link that has not carried the slot rate, overlapping prefetches would both be late. */
+  boolean canOverlapPrefetches(int pieceBytes) {
+    return isFast() && canOverlap(pieceBytes);
   }
 
   /** Returns whether the running transfers would end in time beside one of {@code addedBytes}. */
@@ -166,10 +182,15 @@ final class Downlink {
 
   /**
    * Returns the rate of a slow link, or infinity. Without transfers it cannot be known for long.
+   * The wait for each first byte does not count: a reader that is paced at a single transfer's rate
+   * never waits, and so never gets the second slot that would fill that time.
    */
   double getLimitBytesPerMs(long nowMs) {
     boolean isCurrent = transferCount > 0 || nowMs - updatedMs < MAX_IDLE_MS;
-    return isSlow() && isCurrent ? totalBytesPerMs : Double.POSITIVE_INFINITY;
+    double bytesPerMs = Math.max(totalBytesPerMs, arrivalBytesPerMs);
+    return isMeasured() && isCurrent && !isSlotRate(bytesPerMs)
+        ? bytesPerMs
+        : Double.POSITIVE_INFINITY;
   }
 
   double getExpectedBytesPerMs() {

@@ -22,6 +22,9 @@ abstract class JobQueue {
   /** The most urgent first. */
   final List<PieceJob> jobs = new ArrayList<>(2);
 
+  /** No list comes, and the server that is asked instead is so far that a reader would wait. */
+  boolean isDirectPathLong;
+
   JobQueue(Title title, PieceInventory inventory, Downlink downlink) {
     this.title = title;
     this.inventory = inventory;
@@ -69,6 +72,11 @@ abstract class JobQueue {
 
   /** Returns whether {@code job}, which has no transfer, may start one now. */
   abstract boolean admitJob(PieceJob job, long nowMs);
+
+  /** See {@link StarvationMonitor#prioritizeTransfer}. */
+  boolean prioritizeTransfer(PieceJob job, Transfer transfer, long nowMs) {
+    return false;
+  }
 
   /** Call before the job's piece is added to the inventory. */
   abstract void completeJob(PieceJob job, long nowMs);

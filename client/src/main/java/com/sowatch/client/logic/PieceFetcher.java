@@ -81,7 +81,9 @@ public final class PieceFetcher {
 
   /** Follows readers from now on. {@code tracks} partition the title's pieces, in order. */
   void followReaders(Title title, List<Track> tracks, MemoryCache memory, long nowMs) {
-    restart(new ReaderQueue(title, tracks, inventory, memory, downlink, this::cancelJob), nowMs);
+    restart(
+        new ReaderQueue(title, tracks, inventory, memory, downlink, environment, this::cancelJob),
+        nowMs);
   }
 
   ReaderQueue getReaderQueue() {
@@ -241,6 +243,7 @@ public final class PieceFetcher {
     Downlink.Sample sample = downlink.measureLink(job, (int) attemptBytes, otherBytes, nowMs);
     if (transfer.getLength() >= MIN_SAMPLE_SHARE * queue.title.pieceBytes()) {
       downlink.recordSample(sample);
+      downlink.recordArrivalRate(environment.getArrivalBytesPerMs(transfer));
       queue.recordSample(sample, nowMs);
       comparison.recordSample(job, sample, queue.isBelowBitrate(sample));
     }
@@ -263,8 +266,12 @@ public final class PieceFetcher {
     if (current == null) {
       return Long.MAX_VALUE;
     }
+    Title title = current.title;
     int previousSlotCount = current.getSlotCount();
-    int sourceCount = countOverlappingSources(current.title.pieceBytes());
+    int sourceCount =
+        downlink.canOverlapPrefetches(title.pieceBytes()) ? selector.getSourceCount() : 1;
+    current.isDirectPathLong =
+        monitor.isServerDistant() && nowMs >= selector.findListTimeoutMs(title.id(), -1, nowMs);
     long nextMs = current.updateJobs(selector.getLeadMs(), sourceCount, nowMs);
     if (current.getSlotCount() > previousSlotCount) {
       selector.requestSources();
@@ -302,11 +309,6 @@ public final class PieceFetcher {
     return Math.min(nextMs, silenceMonitor.poll(nowMs));
   }
 
-  /** On a link that has not carried the slot rate, overlapping prefetches would both be late. */
-  private int countOverlappingSources(int pieceBytes) {
-    return downlink.isFast() && downlink.canOverlap(pieceBytes) ? selector.getSourceCount() : 1;
-  }
-
   /**
    * The job exists only once it has a transfer, so that it never stands for the viewer's demand.
    */
@@ -337,7 +339,8 @@ public final class PieceFetcher {
     FailureKind failure = monitor.checkTransfer(job, transfer, receivedBytes, nowMs);
     boolean isShared =
         failure == FailureKind.SLOW
-            && attribution.isSharingDownlink(current.jobs, job, transfer, nowMs);
+            && (current.prioritizeTransfer(job, transfer, nowMs)
+                || attribution.isSharingDownlink(current.jobs, job, transfer, nowMs));
     if (failure != null
         && (isShared || directServers.deferVerdict(job, transfer, receivedBytes, nowMs))) {
       monitor.keepTransfer(job, failure, nowMs);

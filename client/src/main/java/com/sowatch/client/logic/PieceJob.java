@@ -60,6 +60,9 @@ final class PieceJob {
   /** The running transfer was too slow, and was kept because a replacement would be late too. */
   boolean isKeptSlow;
 
+  /** Prefetches yield to the job's transfers, also to a replacement of the starved one. */
+  boolean wasStarved;
+
   /** The latest check that found new bytes. */
   long lastProgressMs;
 

@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Track;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class ReaderQueue extends JobQueue {
   private final MemoryCache memory;
   private final ObjLongConsumer<PieceJob> transferCanceller;
   private final ParallelismProbe probe;
+  private final StarvationMonitor starvation;
   private final int peakFactor;
 
   /** Oldest first. */
@@ -78,12 +80,14 @@ final class ReaderQueue extends JobQueue {
       PieceInventory inventory,
       MemoryCache memory,
       Downlink downlink,
+      TransferEnvironment environment,
       ObjLongConsumer<PieceJob> transferCanceller) {
     super(title, inventory, downlink);
     this.memory = memory;
     this.transferCanceller = transferCanceller;
     streams = new ReadStreams(tracks, title.pieceBytes());
     probe = new ParallelismProbe(downlink);
+    starvation = new StarvationMonitor(jobs, downlink, environment, this::interruptJob);
     peakFactor = tracks.size() > 1 ? RENDITION_PEAK_FACTOR : FILE_PEAK_FACTOR;
   }
 
@@ -159,7 +163,12 @@ final class ReaderQueue extends JobQueue {
       }
     }
     jobs.sort(URGENCY_ORDER);
-    return nextMs;
+    return Math.min(nextMs, starvation.poll(nowMs));
+  }
+
+  @Override
+  boolean prioritizeTransfer(PieceJob job, Transfer transfer, long nowMs) {
+    return starvation.prioritizeTransfer(job, transfer, nowMs);
   }
 
   /** An awaited piece takes the slot of a prefetch, which resumes later. */
@@ -175,6 +184,7 @@ final class ReaderQueue extends JobQueue {
     }
     PieceJob firstWaiting = findWaitingJob();
     if (downlink.getTransferCount() < prefetchCount
+        && !starvation.hasStarvedJob()
         && (firstWaiting == null || !firstWaiting.isAwaited())) {
       return true;
     }
@@ -319,11 +329,14 @@ final class ReaderQueue extends JobQueue {
       ReadStream stream, List<PieceJob> unneededJobs, long leadMs, long nowMs) {
     // One piece more than the slots keeps them busy when transfers end out of order.
     int starvedEndPiece = stream.countRecentWaits(nowMs) > 0 ? stream.piece + slotCount + 2 : 0;
+    // A server is asked directly only at a piece's turn, and a long path needs the time before it.
+    int advanceMs = isDirectPathLong ? Timing.PIECE_DEADLINE_MS : 0;
     int jobCount = 0;
     long nextMs = Long.MAX_VALUE;
     int piece = findMissingPiece(stream.piece + 1);
     for (; piece < stream.endPiece; piece = findMissingPiece(piece + 1), jobCount++) {
-      long turnMs = piece < starvedEndPiece ? nowMs : Math.max(nowMs, stream.getTurnMs(piece));
+      long turnMs =
+          piece < starvedEndPiece ? nowMs : Math.max(nowMs, stream.getTurnMs(piece) - advanceMs);
       PieceJob job = findJob(piece);
       if (job != null) {
         unneededJobs.remove(job);
@@ -387,6 +400,7 @@ final class ReaderQueue extends JobQueue {
   private void interruptJob(PieceJob job, long nowMs) {
     transferCanceller.accept(job, nowMs);
     job.attemptCount = 0;
+    job.wasStarved = false;
     job.firstAttemptMs = Long.MAX_VALUE;
     job.waitingSinceMs = nowMs;
   }

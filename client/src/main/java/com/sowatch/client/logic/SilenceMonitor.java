@@ -68,7 +68,7 @@ final class SilenceMonitor {
 
   /** Returns whether the transfer must be replaced now; if not, sets the job's next check. */
   boolean checkTransfer(PieceJob job, Transfer transfer, long nowMs) {
-    int receivedBytes = environment.getReceivedBytes(transfer);
+    int receivedBytes = environment.getProgressBytes(transfer);
     if (!downlink.isSlow()) {
       job.silenceCheckMs = Long.MAX_VALUE;
       return receivedBytes == 0 && !environment.isConnected(transfer);
@@ -109,7 +109,7 @@ final class SilenceMonitor {
     replacedTransfers = new ArrayList<>(replacedTransfers);
     long verdictMs = Math.min(silentSinceMs + MAX_TIMEOUT_MS, transfer.expiryMs);
     replacedTransfers.add(
-        new Replaced(transfer, environment.getReceivedBytes(transfer), verdictMs, isTimedOut));
+        new Replaced(transfer, environment.getProgressBytes(transfer), verdictMs, isTimedOut));
   }
 
   /** Ignores a {@code transfer} that was not adopted. {@code failure} is null if it finished. */
@@ -135,7 +135,7 @@ final class SilenceMonitor {
     for (int i = replacedTransfers.size() - 1; i >= 0; i--) {
       Replaced replaced = replacedTransfers.get(i);
       Transfer transfer = replaced.transfer();
-      if (environment.getReceivedBytes(transfer) > replaced.receivedBytes()) {
+      if (environment.getProgressBytes(transfer) > replaced.receivedBytes()) {
         timeoutMs = Math.min((replaced.isTimedOut() ? 2 : 1) * timeoutMs, MAX_TIMEOUT_MS);
         cancelTransfer(transfer, null, nowMs);
       } else if (nowMs >= replaced.verdictMs()) {

@@ -18,6 +18,14 @@ public final class Transfer {
   final long expiryMs;
   boolean isCopy;
 
+  // The latest sample of the StarvationMonitor.
+  long sampledMs;
+  int sampledBytes;
+  double sampledBytesPerMs;
+
+  /** If other transfers have starved this one, until when its rate may not be its source's. */
+  long recoveryEndMs = Long.MIN_VALUE;
+
   Transfer(
       Title title, int piece, int offset, Source source, @Nullable Transfer previous, long nowMs) {
     this.title = title;
@@ -28,6 +36,7 @@ public final class Transfer {
     ticket = source.getTicket();
     expiryMs = source.getExpiryMs();
     startedMs = nowMs;
+    sampledMs = nowMs;
   }
 
   public Title getTitle() {

@@ -49,6 +49,11 @@ public interface TransferEnvironment {
   /** The piece that {@code transfer} completed is now held. */
   void onPieceAccepted(Transfer transfer, boolean isLate);
 
+  /** Returns the rate from the transfer's first byte to its latest, or 0 if it is unknown. */
+  default double getArrivalBytesPerMs(Transfer transfer) {
+    return 0;
+  }
+
   /** Returns the round trip of the transfer's connection, or 0 if it is unknown. */
   default int getRoundTripMs(Transfer transfer) {
     return 0;

@@ -3,6 +3,7 @@ package com.sowatch.client.transfer;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.source.http.PieceProtocol;
+import com.sowatch.source.runtime.MonotonicClock;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
@@ -32,6 +33,11 @@ public final class Download {
   private int bytesOffset;
 
   private int receivedBytes;
+
+  // The first chunk of the body, and when the latest one arrived.
+  private int firstChunkBytes;
+  private long firstChunkMs;
+  private long latestChunkMs;
 
   /** The bytes of the body that TCP has delivered and TLS has not, by estimate. */
   private long pendingBytes = -MAX_PREAMBLE_BYTES;
@@ -104,6 +110,11 @@ public final class Download {
     return roundTripMs;
   }
 
+  /** Returns the rate of the body after its first chunk, or 0 if it has had only one. */
+  public double getArrivalBytesPerMs() {
+    return (double) (receivedBytes - firstChunkBytes) / Math.max(1, latestChunkMs - firstChunkMs);
+  }
+
   public boolean isRetryInvited() {
     return status == PieceProtocol.BUSY_STATUS;
   }
@@ -151,6 +162,11 @@ public final class Download {
       resizeBuffer(0, resourceLength);
     }
     content.readBytes(bytes, offset - bytesOffset + receivedBytes, length);
+    latestChunkMs = MonotonicClock.readMs();
+    if (receivedBytes == 0) {
+      firstChunkBytes = length;
+      firstChunkMs = latestChunkMs;
+    }
     receivedBytes += length;
     pendingBytes = 0;
   }

@@ -133,6 +133,27 @@ class SlowPathTest extends ClusterFixture {
   }
 
   @Test
+  void roundTripOfSmallPiecesIsNoLimitOfTheDownlink() {
+    assertThat(measureDownlinkLimitAtALongRoundTrip(2_500)).isInfinite();
+  }
+
+  @Test
+  void limitOfASlowDownlinkExcludesTheRoundTrip() {
+    assertThat(measureDownlinkLimitAtALongRoundTrip(500)).isBetween(450.0, 550.0);
+  }
+
+  /** Reads at 2 Mbit/s, which one transfer at a time supplies. */
+  private double measureDownlinkLimitAtALongRoundTrip(int downlinkBytesPerMs) {
+    Title title = new Title(1, 200_000_000, 250_000, 1_000);
+    server.uploadBytesPerMs = 10_000;
+    viewer.downlinkBytesPerMs = downlinkBytesPerMs;
+    viewer.firstByteDelayMs = 300;
+    viewer.play(title, 0);
+    viewer.fetchPieces(30);
+    return viewer.agent.getDownlinkLimitBytesPerMs(cluster.nowMs);
+  }
+
+  @Test
   void noPieceIsLateAtARoundTripOf100Ms() {
     assertThat(countLatePiecesWithSlowStart(100)).isZero();
   }
@@ -337,7 +358,6 @@ class SlowPathTest extends ClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("paths-1")
   void peerThatAServersSlotStarvesIsKept() {
     Title title = new Title(1, 200_000_000, 250_000, 500);
     TestViewer peer = addPeer(title, 1);

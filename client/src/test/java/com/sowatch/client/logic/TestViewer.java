@@ -44,6 +44,10 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
     boolean isCancelled;
     boolean isRefused;
     long endMs = Long.MAX_VALUE;
+
+    /** The end of the latest step without a received byte. */
+    long silentUntilMs = cluster.nowMs;
+
     UploadGate.@Nullable Verdict verdict;
 
     Download(Transfer transfer) {
@@ -119,6 +123,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
             Math.min(transfer.getLength(), receivedBytes + limitByWindow(STEP_MS * bytesPerMs));
         isCorrupt |= source.isCorrupt;
       }
+      silentUntilMs = receivedBytes == 0 ? cluster.nowMs : silentUntilMs;
       if (receivedBytes < transfer.getLength()) {
         if (!source.isCrashed) {
           runningDownloads.add(this);
@@ -308,6 +313,12 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
     return isConnected(transfer) && cluster.nowMs >= transfer.startedMs + roundTripMs
         ? roundTripMs
         : 0;
+  }
+
+  @Override
+  public double getArrivalBytesPerMs(Transfer transfer) {
+    return (double) getReceivedBytes(transfer)
+        / Math.max(1, cluster.nowMs - getDownload(transfer).silentUntilMs);
   }
 
   @Override

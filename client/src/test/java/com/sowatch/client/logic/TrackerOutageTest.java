@@ -8,6 +8,8 @@ import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readers while trackers are away, and the viewer's links when they return. */
 class TrackerOutageTest extends ClusterFixture {
@@ -16,6 +18,39 @@ class TrackerOutageTest extends ClusterFixture {
     cluster.shards.forEach(shard -> shard.isReachable = false);
     var title = new Title(1, 250_000_000, 250_000, 500);
     assertThat(readPieces(title, 80)).isLessThan(80 * 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 600})
+  void readerWithoutABufferDoesNotWaitForADistantServer(int roundTripMs) {
+    TestReader reader = readFromDistantServer(roundTripMs);
+    reader.stallMs = 0;
+
+    cluster.runFor(60_000);
+
+    assertThat(reader.stallMs).isZero();
+  }
+
+  @Test
+  void readerOfADistantServerReturnsToPeersAfterTheOutage() {
+    TestViewer peer = cluster.addSeeder(TITLE, 2);
+    readFromDistantServer(600);
+
+    cluster.shards.forEach(shard -> shard.isReachable = true);
+    cluster.runFor(60_000);
+
+    assertAssignedSource(viewer.fetchPieces(3), peer);
+  }
+
+  /** Plays for 30 s without trackers. */
+  private TestReader readFromDistantServer(int roundTripMs) {
+    cluster.shards.forEach(shard -> shard.isReachable = false);
+    server.uploadBytesPerMs = 1_500;
+    server.roundTripMs = roundTripMs;
+    openTitle(TITLE);
+    var reader = new TestReader(viewer, 0, 0, _ -> 500_000);
+    cluster.runFor(30_000);
+    return reader;
   }
 
   @Test
