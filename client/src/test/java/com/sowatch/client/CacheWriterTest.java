@@ -135,6 +135,31 @@ class CacheWriterTest implements PieceInventory.Listener {
     assertThat(cache.computeDiskBytes(PIECE_BYTES)).isGreaterThanOrEqualTo(18L * PIECE_BYTES);
   }
 
+  /** Without free inodes, a new title needs three, and the first lowering frees two. */
+  @Test
+  void writeErrorsOfANewTitleLowerTheLimitTwice(@TempDir Path directory) throws IOException {
+    var clockMs = new AtomicLong();
+    var cache = new PieceCache(directory, clockMs::get);
+    for (int piece = 0; piece < 20; piece++) {
+      cache.storePiece(new PieceId(1, piece), manifest, bytes);
+    }
+
+    int heldCount = 20;
+    for (int attempt = 0; attempt < 5; attempt++) {
+      clockMs.addAndGet(61_000);
+      Thread.currentThread().interrupt();
+      Throwable failure =
+          catchThrowable(() -> cache.storePiece(new PieceId(2, 0), manifest, bytes));
+      Thread.interrupted();
+      assertThat(failure).isInstanceOf(IOException.class);
+      while ((long) heldCount * PIECE_BYTES > cache.computeDiskBytes(PIECE_BYTES)) {
+        cache.deletePiece(new PieceId(1, --heldCount));
+      }
+    }
+
+    assertThat(heldCount).isEqualTo(16);
+  }
+
   @Test
   void retentionValuesOutlastTheProcess() throws IOException {
     storePiece(0);

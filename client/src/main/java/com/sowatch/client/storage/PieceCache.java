@@ -107,8 +107,8 @@ public final class PieceCache {
 
   private long failedMs;
 
-  /** No write has succeeded since a failure lowered the limit. */
-  private boolean isWriteFailing;
+  /** How often failures have lowered the limit since a write last succeeded. */
+  private int loweringCount;
 
   private @Nullable FileStore fileStore;
 
@@ -242,8 +242,11 @@ public final class PieceCache {
       writePiece(id, manifest, bytes);
     } catch (IOException e) {
       // The cause may not be a lack of space, so further failures must not each evict more.
-      if (!isWriteFailing && getFailureLimitBytes() == Long.MAX_VALUE) {
-        isWriteFailing = true;
+      // Each lowering frees two inodes, and a title's first piece needs three.
+      CachedTitle title = titles.get(id.titleId());
+      int maxLoweringCount = title == null || title.pieces().isEmpty() ? 2 : 1;
+      if (loweringCount < maxLoweringCount && getFailureLimitBytes() == Long.MAX_VALUE) {
+        loweringCount++;
         failedBytes =
             Math.max(countStoredBytes(), (long) MIN_QUOTA_PIECE_COUNT * manifest.getPieceBytes());
         failedMs = clockMs.getAsLong();
@@ -342,7 +345,7 @@ public final class PieceCache {
         StandardCopyOption.ATOMIC_MOVE,
         StandardCopyOption.REPLACE_EXISTING);
     Objects.requireNonNull(titles.get(id.titleId())).addPiece(manifest, id.piece());
-    isWriteFailing = false;
+    loweringCount = 0;
     undeletedPaths.remove(resolvePiece(id));
     undeletedPaths.forEach(this::deleteTree);
   }
