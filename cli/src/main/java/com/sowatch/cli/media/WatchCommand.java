@@ -113,6 +113,8 @@ public final class WatchCommand implements Callable<Integer> {
     }
     Shutdown.runUntilSignal(
         CloseStack.createOrClose(resources -> {
+          // This closes after the viewer, which then counts a piece that a player is waiting for.
+          CloseStack lastSteps = resources.push(new CloseStack());
           Viewer viewer = resources.push(builder.start());
           OpenTitle title = viewer.openTitle(titleName);
           var gateway =
@@ -126,7 +128,7 @@ public final class WatchCommand implements Callable<Integer> {
                   origins);
           URI uri = resources.push(gateway).getUri();
           output.printResult(Map.of("url", uri), uri.toString());
-          resources.<AutoCloseable>push(() -> printStatistics(viewer.getStatistics()));
+          lastSteps.<AutoCloseable>push(() -> printStatistics(viewer.getStatistics()));
           return resources;
         }));
     return 0;

@@ -21,6 +21,7 @@ import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalDelivery;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
@@ -104,6 +105,23 @@ class DeliveryTest {
   }
 
   @Test
+  void watchCountsThePieceThatAPlayerAwaitsAtTheEndAsLate() throws Exception {
+    publishFile(Files.writeString(directory.resolve("stalled"), "content"));
+    ChildProcess watch = startWatch("stalled-watch", "stalled");
+    URI url = URI.create(awaitWatchUrl(watch, "stalled-watch").group(1));
+    int titleId =
+        account.fetchDescriptor("stalled", account.fetchCredential(null).credential()).title().id();
+    Files.delete(delivery.getContentDirectory().resolve(titleId + ".title"));
+    var _ =
+        HTTP.sendAsync(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.discarding());
+    Thread.sleep(2 * Timing.PIECE_DEADLINE_MS);
+
+    watch.stop();
+
+    assertThat(directory.resolve("stalled-watch.log")).content().contains("0 pieces (1 late");
+  }
+
+  @Test
   void ffmpegDecodesTheWatchUrlAlsoAfterASeek() throws Exception {
     String name = "a film/../<1> & ü.mp4";
     Path video = directory.resolve("video.mp4");
@@ -120,22 +138,8 @@ class DeliveryTest {
         video.toString());
     assertThat(Files.size(video)).isGreaterThan(3L * Title.DEFAULT_PIECE_BYTES);
     assertThat(publishFile(video, "--duration=16", "--name", name)).startsWith("Published");
-    ChildProcess watch =
-        cluster.startProcess(
-            "watch",
-            Main.class.getName(),
-            List.of(
-                "watch",
-                name,
-                "--account=" + delivery.getAccountUri(),
-                "--state-directory=" + stateDirectory));
-    Matcher url = Pattern.compile("(?m)^(http://\\S+)\n").matcher("");
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .until(() -> {
-          watch.checkAlive();
-          return url.reset(Files.readString(directory.resolve("watch.log"))).find();
-        });
+    ChildProcess watch = startWatch("watch", name);
+    Matcher url = awaitWatchUrl(watch, "watch");
 
     for (String startSeconds : List.of("11", "0")) {
       String expectedFrames =
@@ -466,6 +470,29 @@ class DeliveryTest {
       }
     }
     return null;
+  }
+
+  private ChildProcess startWatch(String processName, String titleName) throws IOException {
+    return cluster.startProcess(
+        processName,
+        Main.class.getName(),
+        List.of(
+            "watch",
+            titleName,
+            "--account=" + delivery.getAccountUri(),
+            "--state-directory=" + stateDirectory));
+  }
+
+  /** Returns a match whose group 1 is the URL. */
+  private static Matcher awaitWatchUrl(ChildProcess watch, String processName) {
+    Matcher url = Pattern.compile("(?m)^(http://\\S+)\n").matcher("");
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> {
+          watch.checkAlive();
+          return url.reset(Files.readString(directory.resolve(processName + ".log"))).find();
+        });
+    return url;
   }
 
   /** Returns the command's output and errors. */
