@@ -6,7 +6,7 @@ Found by a model testing maps and operator commands. A polled upstream added a s
 
 **Cause.** The first stream resumed from the polled tags, so its silence looked like an absence of changes.
 
-**Fix.** After a poll, the follower asks a stream for full maps. That state is not stored, which would cost every polled source a version at the upgrade; a new control leader that finds the new stream first still resumes.
+**Fix.** After a poll, the follower asks a stream for full maps. That state was not stored at first, which left [log-2](log-2.md).
 
 The finder then showed a likelier trigger, which that fix missed: a reopened stream of maps without tags. A substream without a quoted tag now counts as incomplete until its first update.
 

@@ -26,7 +26,7 @@ public final class FollowedMaps {
         : selectOwnMaps(current, subscriptionId);
   }
 
-  /** Marks maps that a stream failed to deliver, so that the next stream must send them. */
+  /** Marks maps that no stream has delivered, so that the next stream must send them. */
   public static SourceMaps markIncompleteStream(SourceMaps polled) {
     ObjectNode meta = JsonFields.parseMeta(polled.costMeta()).put(INCOMPLETE_STREAM_MEMBER, true);
     return new SourceMaps(polled.maps(), polled.networkMeta(), meta.toString());

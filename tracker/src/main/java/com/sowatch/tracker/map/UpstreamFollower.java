@@ -101,9 +101,8 @@ final class UpstreamFollower {
     URI streamUrl = resources.updateStreamUri();
     if (streamUrl == null) {
       while (!isStopped) {
-        publishMaps(connection.fetchMaps(resources));
         // A stream that appears later must show that it delivers maps.
-        needsFullMaps = true;
+        publishMaps(FollowedMaps.markIncompleteStream(connection.fetchMaps(resources)));
         reportStatus("polling");
         Thread.sleep(Duration.ofSeconds(subscription.pollIntervalSeconds()));
         if (hasDirectoryChanged(connection, resources)) {

@@ -379,4 +379,24 @@ class MapFollowTest {
       cluster.assertConverges(2, 5);
     }
   }
+
+  @Test
+  void pollingContinuesIfANewLeaderFindsAStreamOfKeepAlives() throws Exception {
+    try (var _ = followStaticServer("")) {
+      cluster.assertConverges(1, 3);
+      // Only a stream that resumes from tags can be silent without owing the maps.
+      String tag = "'vtag':{'resource-id':'%s','tag':'1'}";
+      documents.put("n", "{'meta':{" + tag.formatted("n") + "}," + NETWORK.substring(1));
+      cluster.assertConverges(2, 3);
+      documents.put("c", formatCosts(4).replace("'meta':{", "'meta':{" + tag.formatted("c") + ","));
+      cluster.assertConverges(3, 4);
+      cluster.nodes.getFirst().stopNode();
+      documents.put(
+          "directory", documents.get("directory").replace("}}}", "}" + IDLE_STREAM + "}}"));
+      cluster.leaderIndex = 1;
+      waitUntil(() -> getFollowStatus().equals("streaming"));
+      documents.put("c", formatCosts(5));
+      cluster.assertConverges(4, 5);
+    }
+  }
 }
