@@ -3,11 +3,13 @@ package com.sowatch.protocol.auth;
 import com.sowatch.protocol.FileMoves;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
@@ -59,7 +61,7 @@ public final class SecretFiles {
       Files.writeString(
           temporaryFile, text, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
       if (retainsAccess && !isPublic(directory, target)) {
-        Files.setPosixFilePermissions(temporaryFile, Files.getPosixFilePermissions(target));
+        copyPermissions(target, temporaryFile);
       }
       FileMoves.moveDurably(temporaryFile, target);
     } finally {
@@ -67,9 +69,28 @@ public final class SecretFiles {
     }
   }
 
+  private static void copyPermissions(Path source, Path target) throws IOException {
+    PosixFileAttributes attributes = Files.readAttributes(source, PosixFileAttributes.class);
+    if (attributes.permissions().contains(PosixFilePermission.GROUP_READ)) {
+      try {
+        Files.setAttribute(target, "posix:group", attributes.group());
+      } catch (FileSystemException e) {
+        throw new IOException(
+            "%s is unchanged: only root or a member can keep its group %s"
+                .formatted(source, attributes.group().getName()),
+            e);
+      }
+    }
+    Files.setPosixFilePermissions(target, attributes.permissions());
+  }
+
   private static boolean isPublic(Path directory, Path file) throws IOException {
-    return Files.getPosixFilePermissions(directory).contains(PosixFilePermission.OTHERS_EXECUTE)
-        && Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ);
+    for (Path path = directory; path != null; path = path.getParent()) {
+      if (!Files.getPosixFilePermissions(path).contains(PosixFilePermission.OTHERS_EXECUTE)) {
+        return false;
+      }
+    }
+    return Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ);
   }
 
   /**

@@ -182,4 +182,19 @@ class KeyRingTest {
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
   }
+
+  @Test
+  void updatedSecretStaysReadableForOthersBelowAPrivateDirectory(@TempDir Path root)
+      throws IOException {
+    Path file = Files.createDirectory(root.resolve("secrets")).resolve("cluster.keys");
+    Files.writeString(file, "old");
+    Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwxr-x---"));
+    Files.setPosixFilePermissions(file.getParent(), PosixFilePermissions.fromString("rwxr-xr-x"));
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+
+    SecretFiles.updateSecret(file, "new");
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-r--r--");
+  }
 }
