@@ -118,6 +118,7 @@ final class FoundingMerger {
             Sets.difference(Set.copyOf(nodeIds), statuses.keySet()));
       }
     }
+    LayoutMerger.addPendingShards(store, layout, Set.copyOf(nodeIds));
   }
 
   private void mergeFounding(

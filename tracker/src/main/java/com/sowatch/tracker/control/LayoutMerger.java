@@ -3,19 +3,23 @@ package com.sowatch.tracker.control;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.replication.Replica;
-import com.sowatch.replication.ReplicationException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies a second founding's shard count, nodes and pinned splits to the first's layout. The
  * control leader then carries them out as it does an operator's commands.
  */
 final class LayoutMerger {
+  private static final Logger LOG = LoggerFactory.getLogger(LayoutMerger.class);
+  private static final String PENDING_SHARD_COUNT_KEY = "control/pending-shard-count";
+
   private final ControlTable source;
   private final Layout sourceLayout;
   private final ControlTable target;
@@ -26,15 +30,27 @@ final class LayoutMerger {
     this.target = target;
   }
 
-  /**
-   * Throws {@link ReplicationException} while {@code layout} cannot grow. No added shard is placed
-   * on {@code downIds}.
-   */
-  Layout mergeShardCount(Layout layout, Set<Integer> downIds) {
-    int shardCount = sourceLayout.getShards().size();
-    if (sourceLayout.addedShardCount() == 0 || shardCount <= layout.getShards().size()) {
-      return layout;
+  /** No added shard is placed on {@code downIds}. */
+  Layout mergeShardCount(ControlStore.Draft draft, Layout layout, Set<Integer> downIds) {
+    int shardCount = sourceLayout.addedShardCount() == 0 ? 0 : sourceLayout.getShards().size();
+    return addShardsOrDefer(draft, layout, shardCount, downIds);
+  }
+
+  /** On the control leader, starts an addition of shards that a merge has had to defer. */
+  static void addPendingShards(ControlStore store, Setting<Layout> layout, Set<Integer> downIds)
+      throws InterruptedException {
+    if (store.getValue(PENDING_SHARD_COUNT_KEY) != null && layout.getValue().addition() == null) {
+      store.runTransaction(draft ->
+          layout.applyChange(draft, current -> addShardsOrDefer(draft, current, 0, downIds)));
     }
+  }
+
+  /** The merge cannot wait: an earlier addition may need the trackers that it lets rejoin. */
+  private static Layout addShardsOrDefer(
+      ControlStore.Draft draft, Layout layout, int minShardCount, Set<Integer> downIds) {
+    String text = draft.getValue(PENDING_SHARD_COUNT_KEY);
+    int pendingCount = text == null ? 0 : Integer.parseInt(text);
+    int shardCount = Math.max(layout.getShards().size(), Math.max(minShardCount, pendingCount));
     List<Integer> hostIds =
         layout.getMembers().stream()
             .filter(node -> node.state() == TrackerNode.State.ACTIVE)
@@ -42,11 +58,17 @@ final class LayoutMerger {
             .filter(nodeId -> !downIds.contains(nodeId))
             .toList();
     try {
-      return Operations.addShards(layout, shardCount, hostIds);
+      Layout result = Operations.addShards(layout, shardCount, hostIds);
+      if (text != null) {
+        draft.putValue(PENDING_SHARD_COUNT_KEY, null);
+      }
+      return result;
     } catch (IllegalArgumentException e) {
-      throw new ReplicationException(
-          SecondFounding.REFUSAL_PREFIX + "it has " + shardCount + " shards, and " + e.getMessage(),
-          e);
+      if (shardCount != pendingCount) {
+        LOG.warn("the second founding's {} shards are deferred: {}", shardCount, e.getMessage());
+        draft.putValue(PENDING_SHARD_COUNT_KEY, Integer.toString(shardCount));
+      }
+      return layout;
     }
   }
 

@@ -109,7 +109,6 @@ final class SecondFounding {
     if (target.getValue(STARTED_PREFIX + getId()) == null) {
       index.listRecords().forEach(record -> checkName(record, target));
     }
-    var _ = mergeLayout(target, targetLayout, titleId -> titleId);
   }
 
   /** Keeps later registrations from making {@link #checkMerge} fail. */
@@ -191,22 +190,19 @@ final class SecondFounding {
   }
 
   private void writeLayout(CatalogueEdit edit, ControlStore target, IntUnaryOperator mergedIds) {
+    Layout own = ControlBackup.parseLayout(table);
+    if (own == null) {
+      return;
+    }
     Layout layout = Json.MAPPER.readValue(edit.readValue(ControlPlane.LAYOUT_KEY), Layout.class);
-    Layout merged = mergeLayout(target, layout, mergedIds);
+    var merger = new LayoutMerger(table, own, target.getCopy());
+    Layout merged =
+        merger.mergeSplits(
+            merger.mergeNodes(merger.mergeShardCount(edit.getDraft(), layout, downIds)), mergedIds);
     edit.writeValue(ControlPlane.LAYOUT_KEY, Json.toText(merged));
     if (!merged.splits().equals(layout.splits())) {
       SplitRealigner.requestRealignment(edit.getDraft());
     }
-  }
-
-  private Layout mergeLayout(ControlStore target, Layout layout, IntUnaryOperator mergedIds) {
-    Layout own = ControlBackup.parseLayout(table);
-    if (own == null) {
-      return layout;
-    }
-    var merger = new LayoutMerger(table, own, target.getCopy());
-    return merger.mergeSplits(
-        merger.mergeNodes(merger.mergeShardCount(layout, downIds)), mergedIds);
   }
 
   private void writeMinMapVersion(CatalogueEdit edit) {

@@ -61,14 +61,28 @@ class LayoutMergerTest extends ModelCluster {
   }
 
   @Test
-  void mergeWaitsForAnAdditionOfTheFirstFounding() throws Exception {
+  void addedShardsFollowAnAdditionOfTheFirstFounding() throws Exception {
     addShards(first, 4);
     addShards(second, 8);
 
-    assertThatThrownBy(() -> mergeFoundings(Set.of())).hasMessageContaining("has not finished");
+    assertThat(mergeFoundings(Set.of()).getShards()).hasSize(4);
+    assertThat(addPendingShards(Set.of()).getShards()).hasSize(4);
 
     changeLayout(first, "shard-count", current -> current.withAddition(null));
-    assertThat(mergeFoundings(Set.of()).getShards()).hasSize(8);
+    assertThat(addPendingShards(Set.of()).getShards()).hasSize(8);
+  }
+
+  @Test
+  void addedShardsWaitForEnoughTrackers() throws Exception {
+    addShards(second, 8);
+    Set<Integer> downIds = Set.of(0, 1, 2);
+
+    assertThat(mergeFoundings(downIds).getShards()).hasSize(3);
+    long revision = firstGroup.table.getRevision();
+    addPendingShards(downIds);
+    assertThat(firstGroup.table.getRevision()).isEqualTo(revision);
+
+    assertThat(addPendingShards(Set.of()).getShards()).hasSize(8);
   }
 
   @Test
@@ -160,6 +174,12 @@ class LayoutMergerTest extends ModelCluster {
     Thread.sleep(5);
     new Setting<>(node.store, ControlPlane.LAYOUT_KEY, Layout.class, null)
         .updateValue(node.createGuard(), subject, change);
+  }
+
+  private Layout addPendingShards(Set<Integer> downIds) throws InterruptedException {
+    var setting = new Setting<>(first.store, ControlPlane.LAYOUT_KEY, Layout.class, null);
+    LayoutMerger.addPendingShards(first.store, setting, downIds);
+    return setting.getValue();
   }
 
   private Layout mergeFoundings(Set<Integer> downIds) throws InterruptedException {
