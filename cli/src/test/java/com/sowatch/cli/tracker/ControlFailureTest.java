@@ -1,5 +1,6 @@
 package com.sowatch.cli.tracker;
 
+import com.sowatch.http.HttpError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,6 +65,7 @@ class ControlFailureTest {
     var runner = CommandRunner.forCluster(cluster);
     assertThat(runner.tryCommand("node", "recover", 1, 2, "--accept-data-loss").errors())
         .contains("node 3 has a replica of shard-0 but does not answer");
+    assertRecoveryIsUnavailable(cluster);
     cluster.getTracker(3).start();
     cluster.waitForStatus(status ->
         status.groups().getLast().roles().get(3).equals("recovering")
@@ -152,5 +154,13 @@ class ControlFailureTest {
 
   static TitleRegistration createRegistration(String name) {
     return new TitleRegistration(name, "0".repeat(64), 5_000, 1_000, 2_000);
+  }
+
+  /** After a 503, the command tries another tracker, which may reach the silent node. */
+  static void assertRecoveryIsUnavailable(LocalCluster cluster) {
+    var body = BodyPublishers.ofString("{\"lost_node_ids\": [1, 2]}");
+    assertThatThrownBy(() -> cluster.getAdminClient().sendRequest("/v1/recovery", request -> request.POST(body)))
+        .hasMessageContaining("does not answer")
+        .isInstanceOfSatisfying(HttpError.class, error -> assertThat(error.getStatus()).isEqualTo(503));
   }
 }

@@ -224,6 +224,7 @@ class MembershipFaultTest {
 
     assertThat(runner.tryCommand("node", "recover", 1, 2, "--accept-data-loss").errors())
         .contains("node 4 may have the latest catalogue");
+    ControlFailureTest.assertRecoveryIsUnavailable(cluster);
     assertThat(runner.runCommand("node", "recover", 1, 2, 4, "--accept-data-loss"))
         .contains("[shard-0, control]");
 

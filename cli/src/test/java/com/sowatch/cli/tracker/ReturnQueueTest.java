@@ -41,6 +41,21 @@ class ReturnQueueTest {
     }
   }
 
+  @Test
+  void pausedFollowersDoNotBlockAnothersReturn(@TempDir Path directory) throws Exception {
+    try (var single = new SingleTracker(directory, false);
+        var resources = Closer.create()) {
+      for (int index = 0; index < 16; index++) {
+        resources.register(sendBatch(single, "["));
+      }
+
+      Socket queued = awaitQueuedRequest(single, resources);
+
+      queued.setSoTimeout(30_000);
+      assertThat(queued.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+    }
+  }
+
   /** Returns a complete request that has no response, which shows that all permits are taken. */
   private static Socket awaitQueuedRequest(SingleTracker single, Closer resources) {
     List<Socket> sockets = new ArrayList<>();

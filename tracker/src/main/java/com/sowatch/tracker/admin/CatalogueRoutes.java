@@ -1,5 +1,6 @@
 package com.sowatch.tracker.admin;
 
+import java.util.concurrent.CompletableFuture;
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
 import com.google.common.base.Splitter;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogueRoutes {
   /** Below the 30 s that a follower waits. */
   private static final int RETURN_QUEUE_TIMEOUT_SECONDS = 20;
+
+  /** A follower that takes longer to send its batch may be paused, and loses its permit. */
+  private static final int RETURN_BODY_TIMEOUT_SECONDS = 10;
 
   /** After a loss, all servers return records at once. This bounds the batches in memory. */
   private final Semaphore returnPermits = new Semaphore(16, true);
@@ -160,14 +164,21 @@ public final class CatalogueRoutes {
     if (!returnPermits.tryAcquire(RETURN_QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
       throw new HttpError(503, "too many followers are returning records");
     }
+    var permitEnd = new CompletableFuture<Boolean>();
+    var _ = permitEnd.thenRun(returnPermits::release);
+    var bodyTimeout =
+        CompletableFuture.runAsync(
+            () -> permitEnd.complete(true),
+            CompletableFuture.delayedExecutor(RETURN_BODY_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     try {
       List<SignedTitleRecord> records = Arrays.asList(call.readJson(SignedTitleRecord[].class));
+      bodyTimeout.cancel(false);
       if (records.contains(null)) {
         throw new HttpError(400, "the request body has a null; expected signed records");
       }
       return catalogue.mergeRecords(records, createSigner());
     } finally {
-      returnPermits.release();
+      permitEnd.complete(true);
     }
   }
 

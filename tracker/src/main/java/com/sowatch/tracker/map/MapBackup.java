@@ -1,5 +1,6 @@
 package com.sowatch.tracker.map;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Longs;
 import com.sowatch.alto.MapSources;
 import com.sowatch.tracker.control.ControlBackup;
@@ -27,13 +28,24 @@ public final class MapBackup {
    */
   public MapBackup(Path directory, ControlBackup table, boolean mayPrecedeTable)
       throws IOException {
-    version = new MapStore(directory).recoverLatestVersion();
-    headVersion =
-        VersionInfo.parseVersion(table.getValues(MapPublisher.HEAD_KEY).get(MapPublisher.HEAD_KEY));
+    String head = table.getValues(MapPublisher.HEAD_KEY).get(MapPublisher.HEAD_KEY);
+    version = recoverVersion(new MapStore(directory), head);
+    headVersion = VersionInfo.parseVersion(head);
     if (version.getVersion() < headVersion && !(mayPrecedeTable && isLastVersionOf(directory))) {
       throw new IOException("map version " + headVersion + " is missing or damaged");
     }
     subscriptions = Subscriptions.parseSubscriptions(table::getValues);
+  }
+
+  /** The tracker may have stopped between the commit of {@code head} and its activation. */
+  private static MapVersion recoverVersion(MapStore store, @Nullable String head) throws IOException {
+    MapVersion latest = store.recoverLatestVersion();
+    MapFile staged = head == null ? null : store.findStagedFile(head);
+    if (staged == null || !staged.isApplicableTo(latest.info())) {
+      return latest;
+    }
+    store.commitFile(staged);
+    return store.recoverLatestVersion();
   }
 
   private boolean isLastVersionOf(Path directory) throws IOException {
