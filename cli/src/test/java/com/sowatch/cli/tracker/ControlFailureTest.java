@@ -1,6 +1,5 @@
 package com.sowatch.cli.tracker;
 
-import com.sowatch.http.HttpError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.ClusterStatus;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.cli.CommandRunner;
+import com.sowatch.http.HttpError;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
 import java.io.IOException;
@@ -159,8 +159,10 @@ class ControlFailureTest {
   /** After a 503, the command tries another tracker, which may reach the silent node. */
   static void assertRecoveryIsUnavailable(LocalCluster cluster) {
     var body = BodyPublishers.ofString("{\"lost_node_ids\": [1, 2]}");
-    assertThatThrownBy(() -> cluster.getAdminClient().sendRequest("/v1/recovery", request -> request.POST(body)))
+    assertThatThrownBy(() ->
+            cluster.getAdminClient().sendRequest("/v1/recovery", request -> request.POST(body)))
         .hasMessageContaining("does not answer")
-        .isInstanceOfSatisfying(HttpError.class, error -> assertThat(error.getStatus()).isEqualTo(503));
+        .isInstanceOfSatisfying(
+            HttpError.class, error -> assertThat(error.getStatus()).isEqualTo(503));
   }
 }

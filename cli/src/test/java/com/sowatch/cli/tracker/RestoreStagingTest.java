@@ -1,16 +1,16 @@
 package com.sowatch.cli.tracker;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.sowatch.tracker.map.MapClient;
-import java.nio.file.FileSystems;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.tracker.map.MapClient;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RestoreStagingTest {
   @Test
@@ -37,8 +37,12 @@ class RestoreStagingTest {
       Path copy = Files.createDirectories(directory.resolve("copy/maps")).getParent();
       for (int version = 1; version <= stagedVersion; version++) {
         MapWriteTest.pushMaps(maps, 50 + version, false);
-        String name = version < stagedVersion ? version + ".delta" : "%d-%x.staged".formatted(version, maps.getActiveVersion().id());
-        Files.copy(directory.resolve("data/maps/" + version + ".delta"), copy.resolve("maps/" + name));
+        String name =
+            version < stagedVersion
+                ? version + ".delta"
+                : "%d-%x.staged".formatted(version, maps.getActiveVersion().id());
+        Files.copy(
+            directory.resolve("data/maps/" + version + ".delta"), copy.resolve("maps/" + name));
         if (version == committedVersion) {
           single.runner.runCommand("backup", directory.resolve("backup.zip"));
         }

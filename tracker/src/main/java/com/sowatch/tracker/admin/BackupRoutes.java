@@ -39,7 +39,8 @@ import java.util.zip.ZipOutputStream;
 public final class BackupRoutes {
   public static final String MEDIA_TYPE = "application/zip";
   public static final Pattern ENTRY_NAME =
-      Pattern.compile("control-table\\.gz|maps/\\d{1,18}(\\.snapshot|\\.delta|-[0-9a-f]{1,16}\\.staged)");
+      Pattern.compile(
+          "control-table\\.gz|maps/\\d{1,18}(\\.snapshot|\\.delta|-[0-9a-f]{1,16}\\.staged)");
 
   /** The client's Unix time in ms, which a restore uses if the tracker's clock is behind it. */
   public static final String TIME_HEADER = "Sowatch-Time-Ms";

@@ -1,6 +1,5 @@
 package com.sowatch.tracker.admin;
 
-import java.util.concurrent.CompletableFuture;
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
 import com.google.common.base.Splitter;
@@ -32,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;

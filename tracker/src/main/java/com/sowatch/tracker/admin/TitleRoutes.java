@@ -168,7 +168,7 @@ public final class TitleRoutes {
     TitleRecord record = catalogue.findRecord(titleId);
     if (record == null || !record.entry().name().equals(name)) {
       // A viewer may have opened the title under an id that another has taken since a loss.
-      record = catalogue.findUnavailableRenumberedRecord(name, titleId);
+      record = catalogue.findStoppedFormerRecord(name, titleId);
     }
     if (record == null) {
       throw Routes.describeUnknownTitle(name);

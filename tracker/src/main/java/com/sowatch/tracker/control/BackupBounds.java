@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * outrank a later publication. An id that the backup had not assigned yet shows the real order.
  */
 final class BackupBounds {
-  /** By name, the {@link Bound} of the latest restored backup. */
+  /** By name, an array with the {@link Bound} of each restored backup. */
   private static final String PREFIX = "titles/backup-bound/";
 
   /** An array with the {@link LostPeriod} of each restore. */
@@ -62,12 +63,20 @@ final class BackupBounds {
   /** Call before restoring the {@code records} that {@code name} has in {@code backup}. */
   static void restoreBound(
       CatalogueEdit edit, ControlTable backup, String name, List<TitleRecord> records) {
+    List<Bound> known = parseBounds(edit.readValue(PREFIX + name));
+    Set<Bound> bounds = new LinkedHashSet<>(known);
+    bounds.addAll(parseBounds(backup.getEntry(PREFIX + name).value()));
     var bound = new Bound(findLastWriteMs(backup, name, records), findMinNextId(backup));
-    Bound known = parseBound(edit.readValue(PREFIX + name));
-    if (bound.timeMs == 0 || (known != null && known.timeMs >= bound.timeMs)) {
+    if (bound.timeMs > 0
+        && bounds.stream()
+            .noneMatch(
+                each -> each.timeMs == bound.timeMs && each.minTitleId <= bound.minTitleId)) {
+      bounds.add(bound);
+    }
+    if (bounds.size() == known.size()) {
       return;
     }
-    edit.writeValue(PREFIX + name, Json.toText(bound));
+    edit.writeValue(PREFIX + name, Json.toText(bounds));
     for (int titleId : edit.listTitleIds(name)) {
       TitleRecord record = Objects.requireNonNull(edit.findRecord(titleId));
       TitleRecord timed = assignVersion(edit, record);
@@ -77,21 +86,23 @@ final class BackupBounds {
     }
   }
 
-  /** Gives an untimed record the lowest version that follows the backup, if its title does. */
+  /** Gives an untimed record the lowest version that follows each backup that its title does. */
   static TitleRecord assignVersion(CatalogueEdit edit, TitleRecord record) {
-    if (record.version() > MAX_VERSION_INCREMENT) {
-      return record;
-    }
-    Bound bound = parseBound(edit.readValue(PREFIX + record.entry().name()));
-    return bound == null
-            || ReusedIds.findOriginalId(record, edit::readValue) < bound.minTitleId
-            || edit.decisions.findPublication(record).claimMs() > 0
+    int originalId = ReusedIds.findOriginalId(record, edit::readValue);
+    // An untimed version counts from 0, or from the bound that has raised it before.
+    TreeSet<Long> baseVersions = new TreeSet<>(Set.of(0L));
+    parseBounds(edit.readValue(PREFIX + record.entry().name())).stream()
+        .filter(bound -> originalId >= bound.minTitleId)
+        .forEach(bound -> baseVersions.add(bound.timeMs + 1));
+    long increment =
+        record.version() - Objects.requireNonNull(baseVersions.floor(record.version()));
+    return increment > MAX_VERSION_INCREMENT || edit.decisions.findPublication(record).claimMs() > 0
         ? record
         : new TitleRecord(
             record.entry(),
             record.state(),
             record.deletionEpochSecond(),
-            bound.timeMs + 1 + record.version());
+            baseVersions.last() + increment);
   }
 
   private static long findLastWriteMs(ControlTable backup, String name, List<TitleRecord> records) {
@@ -117,7 +128,7 @@ final class BackupBounds {
     return Long.parseLong(Objects.requireNonNullElse(table.getEntry(key).value(), "0"));
   }
 
-  private static @Nullable Bound parseBound(@Nullable String text) {
-    return text == null ? null : Json.MAPPER.readValue(text, Bound.class);
+  private static List<Bound> parseBounds(@Nullable String text) {
+    return text == null ? List.of() : List.of(Json.MAPPER.readValue(text, Bound[].class));
   }
 }

@@ -311,15 +311,9 @@ public final class Catalogue {
     return index.findRecord(titleId);
   }
 
-  /**
-   * Returns the withdrawn or deleted title of {@code name} that had {@code originalId}, or null.
-   */
-  public @Nullable TitleRecord findUnavailableRenumberedRecord(String name, int originalId) {
-    return index.listRecords(name).stream()
-        .filter(record -> !record.isAvailable())
-        .filter(record -> ReusedIds.findOriginalId(record, store::getValue) == originalId)
-        .findFirst()
-        .orElse(null);
+  /** Returns the withdrawal or deletion that covers {@code name} under a reused id, or null. */
+  public @Nullable TitleRecord findStoppedFormerRecord(String name, int formerId) {
+    return index.findStoppedFormerRecord(name, formerId);
   }
 
   public @Nullable String findName(int titleId) {

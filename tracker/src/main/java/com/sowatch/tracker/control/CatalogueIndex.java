@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
@@ -19,6 +20,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,8 @@ final class CatalogueIndex {
   private final Set<Integer> unavailableIds = new HashSet<>();
   private final Map<Integer, Long> undoTimesNs = new HashMap<>();
   private final Map<Integer, Integer> originalIdsById = new HashMap<>();
+  private final SetMultimap<String, Integer> formerIdsByName = HashMultimap.create();
+  private @Nullable Set<Integer> ambiguousIds;
   private @Nullable Set<Integer> unavailableIdsCopy;
   private @Nullable TitleStateLog stateLog;
   private Set<Integer> policyWithdrawnIds = Set.of();
@@ -108,12 +113,36 @@ final class CatalogueIndex {
     return unavailableIdsCopy;
   }
 
-  /**
-   * Returns the ids that withdrawn and deleted titles had before {@link ReusedIds} changed them.
-   */
-  synchronized Set<Integer> findUnavailableOriginalIds() {
+  /** Returns each id for which {@link #findStoppedFormerRecord} has a record. */
+  synchronized Set<Integer> getAmbiguousIds() {
     applyChanges();
-    return Set.copyOf(Maps.filterKeys(originalIdsById, unavailableIds::contains).values());
+    if (ambiguousIds == null) {
+      ambiguousIds =
+          Stream.concat(
+                  Maps.filterKeys(originalIdsById, unavailableIds::contains).values().stream(),
+                  formerIdsByName.entries().stream()
+                      .filter(each -> findStoppedRecord(each.getKey()) != null)
+                      .map(Map.Entry::getValue))
+              .collect(Collectors.toUnmodifiableSet());
+    }
+    return ambiguousIds;
+  }
+
+  /** Returns the withdrawal or deletion that covers {@code name} under a reused id, or null. */
+  synchronized @Nullable TitleRecord findStoppedFormerRecord(String name, int formerId) {
+    return listRecords(name).stream()
+        .filter(record -> !record.isAvailable())
+        .filter(record -> Objects.equals(originalIdsById.get(record.getId()), formerId))
+        .findFirst()
+        .orElse(formerIdsByName.containsEntry(name, formerId) ? findStoppedRecord(name) : null);
+  }
+
+  /** Returns the title that {@code name} had last, unless that is available. */
+  private @Nullable TitleRecord findStoppedRecord(String name) {
+    return getRecords(idsByName.get(name)).stream()
+        .max(Comparator.comparing(TitleRecord::isCurrent).thenComparingLong(TitleRecord::version))
+        .filter(record -> !record.isAvailable())
+        .orElse(null);
   }
 
   synchronized TitleStateLog getStateLog() {
@@ -169,6 +198,7 @@ final class CatalogueIndex {
       replacedIds.clear();
       unavailableIds.clear();
       originalIdsById.clear();
+      formerIdsByName.clear();
       unavailableIdsCopy = null;
       stateLog = null;
       checksum = 0;
@@ -176,6 +206,7 @@ final class CatalogueIndex {
       revision = 0;
     }
     policyWithdrawnIds = withdrawnIds;
+    ambiguousIds = null;
     for (ControlTable.Entry entry : page.entries()) {
       if (entry.value() != null && entry.key().startsWith(RECORD_PREFIX)) {
         addRecord(Json.MAPPER.readValue(entry.value(), TitleRecord.class), entry.revision());
@@ -183,6 +214,9 @@ final class CatalogueIndex {
         addEntry(Json.MAPPER.readValue(entry.value(), CatalogueEntry.class), entry.revision());
       } else if (entry.value() != null && entry.key().startsWith(ReusedIds.ORIGINAL_ID_PREFIX)) {
         originalIdsById.put(parseTitleId(entry.key()), Integer.valueOf(entry.value()));
+      } else if (entry.value() != null && entry.key().startsWith(ReusedIds.FORMER_ID_PREFIX)) {
+        String[] parts = entry.key().substring(ReusedIds.FORMER_ID_PREFIX.length()).split("/", 2);
+        formerIdsByName.put(parts[1], Integer.valueOf(parts[0]));
       }
     }
     page.entries().forEach(this::addHistory);

@@ -265,7 +265,7 @@ public final class ControlPlane implements AutoCloseable {
     // Read first, so that the policy is at least as new as this age says.
     long ageMs = store.getConfirmationAgeMs();
     dataPlane.setTitleStates(store.getCatalogueIndex().getStateLog());
-    dataPlane.setAmbiguousTitleIds(store.getCatalogueIndex().findUnavailableOriginalIds());
+    dataPlane.setAmbiguousTitleIds(store.getCatalogueIndex().getAmbiguousIds());
     dataPlane.setPolicy(
         policy.getValue().withWithdrawnTitleIds(store.getCatalogueIndex().getUnavailableIds()),
         ageMs);

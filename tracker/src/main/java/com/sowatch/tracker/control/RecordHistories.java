@@ -64,6 +64,7 @@ final class RecordHistories {
     }
     boolean isMerged = mergeRecord(edit, record, history);
     if (!isMerged) {
+      ReusedIds.recordFormerId(edit, record);
       // By its first id, or followers of two catalogues could make them renumber it without end.
       int firstId = originalId == null ? record.getId() : originalId;
       long claimMs = DecisionReader.parsePublication(values.get(PUBLICATION_FIELD)).claimMs();

@@ -22,7 +22,22 @@ final class ReusedIds {
    */
   static final String DETACHED_PREFIX = "titles/detached/";
 
+  /** By id and name, marks that viewers may have opened the name under an id that was reused. */
+  static final String FORMER_ID_PREFIX = "titles/former-id/";
+
   private ReusedIds() {}
+
+  static String formatFormerIdKey(int titleId, String name) {
+    return FORMER_ID_PREFIX + titleId + "/" + name;
+  }
+
+  /** Call for a returned record whose id names another title. */
+  static void recordFormerId(CatalogueEdit edit, TitleRecord record) {
+    String key = formatFormerIdKey(record.getId(), record.entry().name());
+    if (edit.readValue(key) == null) {
+      edit.writeValue(key, "");
+    }
+  }
 
   /** Returns {@code record} with its new id, or null if it must leave its name to another title. */
   static @Nullable TitleRecord renumberRecord(

@@ -1,6 +1,5 @@
 package com.sowatch.tracker.map;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Longs;
 import com.sowatch.alto.MapSources;
 import com.sowatch.tracker.control.ControlBackup;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The maps and subscriptions of a backup. */
 public final class MapBackup {
@@ -38,7 +38,8 @@ public final class MapBackup {
   }
 
   /** The tracker may have stopped between the commit of {@code head} and its activation. */
-  private static MapVersion recoverVersion(MapStore store, @Nullable String head) throws IOException {
+  private static MapVersion recoverVersion(MapStore store, @Nullable String head)
+      throws IOException {
     MapVersion latest = store.recoverLatestVersion();
     MapFile staged = head == null ? null : store.findStagedFile(head);
     if (staged == null || !staged.isApplicableTo(latest.info())) {

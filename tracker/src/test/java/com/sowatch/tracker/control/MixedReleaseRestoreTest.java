@@ -172,6 +172,39 @@ class MixedReleaseRestoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void untimedPublicationOutlastsASecondRestore(boolean isOlderBackupFirst, @TempDir Path directory)
+      throws Exception {
+    try (var lost = new MockControlGroup(directory);
+        var restored = new MockControlGroup(directory);
+        var restoredAgain = new MockControlGroup(directory)) {
+      MockControlGroup.Node node = lost.addNode();
+      var untimedWrites = new UntimedWrites(node.store);
+      runOperations(node, untimedWrites, "film", "p", 0);
+      ControlBackup olderBackup = node.createBackup();
+      runOperations(node, untimedWrites, "film", "d", 1);
+      ControlBackup backup = node.createBackup();
+      runOperations(node, untimedWrites, "film", "P", 2);
+      List<SignedTitleRecord> returned =
+          followerRecords.values().stream().map(SignedTitleRecord::withoutHistory).toList();
+      MockControlGroup.Node target = restored.addNode();
+
+      if (isOlderBackupFirst) {
+        olderBackup.restoreInto(target.store, target.createGuard(), true);
+        returnRecords(target, returned);
+      } else {
+        backup.restoreInto(target.store, target.createGuard(), true);
+        backup = target.createBackup();
+        target = restoredAgain.addNode();
+      }
+      backup.restoreInto(target.store, target.createGuard(), true);
+      returnRecords(target, returned);
+
+      assertThat(describeNames(target)).isEqualTo(describeNames(node));
+    }
+  }
+
   /** A name's phases are its writes before the backup, until one follower stops, and after that. */
   private Set<String> findRestoreDifferences(
       Path directory,

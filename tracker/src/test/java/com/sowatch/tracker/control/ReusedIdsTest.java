@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,6 +96,26 @@ class ReusedIdsTest {
     }
 
     assertThat(describeFilm(second)).containsExactly("1 WITHDRAWN true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void stateOfARepublishedNameCoversItsFormerId(int digit) throws Exception {
+    MockControlGroup.Node lost = startCluster();
+    lost.publishTitle("film", 1);
+    MockControlGroup.Node empty = startCluster();
+    empty.publishTitle("episode", 3);
+    empty.publishTitle("film", digit);
+    empty.catalogue.mergeRecords(readRecords(lost), signer);
+
+    for (var state : List.of(WITHDRAWN, AVAILABLE, DELETED)) {
+      empty.changeState("film", state);
+
+      assertThat(empty.catalogue.findStoppedFormerRecord("film", 0) == null)
+          .isEqualTo(state == AVAILABLE);
+      assertThat(empty.store.getCatalogueIndex().getAmbiguousIds())
+          .isEqualTo(state == AVAILABLE ? Set.of() : Set.of(0));
+    }
   }
 
   @Test
