@@ -33,4 +33,11 @@ In the logs, most of the rest follows the leader's death: sources return to its 
 | With the fix | 60, 55, 66, 61% |
 | With the second attempt too, beside other load | 58, 58, 56, 61, 53, 55% |
 
+**A third attempt** had two parts, and was removed. Before it, two runs of the demo with its first timing gave 58%. In the second, the 48 pieces from servers were 12 first pieces, 27 more of the first three viewers, and 9 after the leader's death.
+
+| Part | Why | Result |
+|---|---|---|
+| A server's prefetch waits 1 s once its lease is due for a refresh | A heartbeat follows each piece, just when a viewer 2 s ahead lacks the next one | The expected failure remained: the heartbeat still followed the piece, and the first refresh comes at the ninth of ten pieces |
+| A server's lease is given up after it has replaced a corrupt piece | The second and third viewers stay on that server | With both parts the demo gave 51% (one run). The first viewer also gave up its lease and fetched later, so nobody could follow it |
+
 **Tests.** `CloseFollowerTest.followerGetsMostPiecesFromAViewerTwoSecondsAhead` failed before the fix. `followerLeavesItsServerForAViewerTwoSecondsAhead` is an expected failure.

@@ -1,6 +1,6 @@
 # paths-1: comparisons disturbed small pieces on a downlink near the bitrate
 
-Status: fixed
+Status: open
 
 Found by a model testing the fix of [playback-5](playback-5.md), which caused it. Viewers lost 36 comparisons a minute, and beside nearer servers the share of healthy peers fell from 86 to 40%.
 
@@ -23,7 +23,7 @@ Found by a model testing the fix of [playback-5](playback-5.md), which caused it
 
 **Measured.** Peers supplied 73% before, and 82 to 98% in ten runs of intermediate versions. The last version gave 94 and 95% on three cores of its own, and 84.5%, a failure, when they were shared with four other clusters.
 
-**The last cause: one transfer starves another.** The viewer then avoided a healthy source for 30 s, and the piece was often late. With BBR, a QUIC peer starves a server's transfer more often than the reverse. Prefetches now yield to a transfer that is below its share and would miss its deadline: none starts, and running ones are interrupted if the deadline cannot wait. It is judged after up to 1 s alone, while a replacement still has 0.9 s to spare. The short silence timeout also counts an incomplete TLS record, which takes 90 ms on a shared link.
+**Narrowed: one transfer starves another.** The viewer then avoided a healthy source for 30 s, and the piece was often late. With BBR, a QUIC peer starves a server's transfer more often than the reverse. Prefetches now yield to a transfer that is below its share and would miss its deadline: none starts, and running ones are interrupted if the deadline cannot wait. It is judged after up to 1 s alone, while a replacement still has 0.9 s to spare. The short silence timeout also counts an incomplete TLS record, which takes 90 ms on a shared link.
 
 Twelve readers played 4 Mbit/s for 90 s on downlinks of 3.5 to 4.7 Mbit/s, with pieces of 64 kB to 1 MB, a near server and a peer 80 ms away. One run for each row:
 
@@ -31,12 +31,12 @@ Twelve readers played 4 Mbit/s for 90 s on downlinks of 3.5 to 4.7 Mbit/s, with 
 |---|---|---|---|
 | Before | 8, 30 | 25 | 149 s |
 | No new prefetch beside a starved transfer | 7, 7 | 10 | 129 s |
-| The fix | 4, 6 | 7 | 126 s |
+| As it is now | 4, 6 | 7 | 126 s |
 
 Peers supplied 65 to 66% in each. Extending the grace to complete pauses kept no further peer in the model, and delayed a dead one's replacement, so it was removed.
 
-**Limit.** If the deadline leaves no time for that test, or the transfer pauses completely, its source is still replaced and avoided. All 7 late pieces, and 8 of the 10 reports, were at 1 MB, where two pieces at once fill the deadline.
+**Open.** If the deadline leaves no time for that test, or the transfer pauses completely, its source is still replaced and avoided. All 7 late pieces, and 8 of the 10 reports, were at 1 MB, where two pieces at once fill the deadline.
 
 **Cost.** The downlink can be idle for 1 s beside a source that is really slow. An interrupted prefetch from a server needs a new connection.
 
-**Tests.** In `SlowPathTest`, `peerThatAServersSlotStarvesIsKept`, `nearServerThatMerelyFinishesFirstDiscardsNoPeer` and `unequalSharesOfAFullDownlinkDoNotAddSlots` failed without their parts, as did the two starvation tests of `StarvedTransferTest`. `smallGainKeepsASecondTransferOnlyBelowTheBitrate` checks the gain. The changes to comparisons and to the silence timeout have only the reproductions.
+**Tests.** `StarvedTransferTest.starvedPeerIsKeptIfTwoPiecesFillTheDeadline` is an expected failure. In `SlowPathTest`, `peerThatAServersSlotStarvesIsKept`, `nearServerThatMerelyFinishesFirstDiscardsNoPeer` and `unequalSharesOfAFullDownlinkDoNotAddSlots` failed without their parts, as did `peerThatAServerStarvesIsKept` and `serverThatAPeerStarvesIsKept` in `StarvedTransferTest`. `smallGainKeepsASecondTransferOnlyBelowTheBitrate` checks the gain. The changes to comparisons and to the silence timeout have only the reproductions.

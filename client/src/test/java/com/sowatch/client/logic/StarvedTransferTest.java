@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Title;
+import com.sowatch.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +35,17 @@ class StarvedTransferTest extends ClusterFixture {
 
     assertThat(viewer.getReportedFailures()).isEmpty();
     assertThat(viewer.latePieceCount).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("paths-1")
+  void starvedPeerIsKeptIfTwoPiecesFillTheDeadline() {
+    TestViewer peer = startReader(1_000_000);
+
+    starveSource(peer, server);
+
+    assertThat(viewer.getReportedFailures())
+        .noneMatch(failure -> failure.sourceId() == peer.getPeerId());
   }
 
   @ParameterizedTest
