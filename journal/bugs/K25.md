@@ -12,6 +12,14 @@ The cost is two files, and that a restarted account service also returns its rec
 
 That was tried and removed. While its catalogue was not current, the server posted its address to an account service every 2 s, with a pass from its access keys. The service adopted it if the key fingerprint was the known one. On real processes without a tracker (1 run), a new viewer played from the new address, but a second account service still gave the old one.
 
-The server knows no account service, so the prototype needed a new setting, and fixed nothing for an existing configuration. It would have to reach every instance behind the public name and the operator's login. It also let any holder of the access keys misdirect any server's viewers, through the public listener. Letting the trackers introduce the account services would remove only the setting, and was not built.
+The server knows no account service, so the prototype needed a new setting, and fixed nothing for an existing configuration. It would have to reach every instance behind the public name and the operator's login. It also let any holder of the access keys misdirect any server's viewers, through the public listener. 
+A second attempt (350 lines) removed those three faults. Each account service subscribed at every known server's piece port, and the server stored the subscribers. After a move it posted its new port to each, signed with its TLS key. On real processes with two services and no tracker (1 run each):
+
+| Layout | Result |
+|---|---|
+| Servers can reach the services' listeners | Both named the new address, and a new viewer played |
+| Only a login proxy can, as [delivery.md](../../docs/delivery.md) requires | Neither did, and `watch` failed |
+
+It was not kept. It fails in the second layout, where no message can pass: the server cannot connect to the service, which does not know where to connect. And a server can verify only an access pass, so the access keys, which may only fetch titles, could displace subscriptions and make a moved server send requests.
 
 Keep servers' addresses during an outage. Test: `ServerOperationTest.descriptorNamesTheAddressThatAServerTookDuringATrackerOutage`.

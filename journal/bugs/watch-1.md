@@ -6,7 +6,7 @@ Found by a model testing playback through outages. The service returned at a new
 
 **Cause.** The uncached lookup of [outage-4](outage-4.md) followed only silence and failed connections.
 
-**Fix.** It also follows every response but a 200 and a current 401 or 410.
+**Fix.** It also follows a status from 500, a stale refusal, and [a proxy's refusal](open-2.md).
 
 **Cost.** One more lookup for each refused request, which can delay the error by 4 s.
 

@@ -51,6 +51,16 @@ public final class ServiceRequests {
     }
   }
 
+  /** Returns whether {@code body} is an error in the APIs' own form, which a proxy's is not. */
+  public static boolean isApiError(byte[] body) {
+    try {
+      JsonNode document = JsonMapper.shared().readTree(body);
+      return document.size() == 1 && document.has("error");
+    } catch (JacksonException e) {
+      return false;
+    }
+  }
+
   /** Describes a failure of the JDK's HTTP client, whose own messages are absent or obscure. */
   public static String describeFailure(IOException failure) {
     String description = Objects.requireNonNullElse(failure.getMessage(), failure.toString());

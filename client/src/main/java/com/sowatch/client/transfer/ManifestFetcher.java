@@ -49,9 +49,14 @@ public final class ManifestFetcher {
   /** The time for two renewals after the last failure, since the first may come from a cache. */
   private static final int RENEWAL_TIMEOUT_MS = 5_000;
 
+  /** A failed server may be restarting, or may accept the next access pass. */
+  private static final int RETRY_DELAY_MS = 2_000;
+
   private static final int RATE_WINDOW_MS = 500;
   private static final int MAX_COMPARISON_SPACING_MS = 4_000;
   private static final int REPEAT_SPACING_MS = 8_000;
+
+  private record Retry(ServerAddress server, long dueMs) {}
 
   private final EventLoop eventLoop;
   private final Consumer<Download> downloader;
@@ -63,6 +68,12 @@ public final class ManifestFetcher {
   /** Asked again after the others, since the download that was ahead may slow down or fail. */
   private final Queue<ServerAddress> cancelledServers = new ArrayDeque<>();
 
+  /** Retries run while the fetch waits anyway. Until one receives bytes, it extends no timeout. */
+  private final Queue<Retry> retries = new ArrayDeque<>();
+
+  /** Those that have failed after some bytes. Retrying them twice could go on for ever. */
+  private final Set<ServerAddress> disconnectedServers = new HashSet<>();
+
   private final List<Attempt> attempts = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
   private final CompletableFuture<Manifest> result = new CompletableFuture<>();
@@ -73,6 +84,7 @@ public final class ManifestFetcher {
   private int comparisonSpacingMs = RequestPace.MAX_SPACING_MS;
   private long uncountedBytes;
   private long lastRequestMs;
+  private long timeoutStartMs;
   private long lastFailureMs;
   private long lastProgressMs = Long.MIN_VALUE;
   private long windowEndMs = Long.MIN_VALUE;
@@ -125,29 +137,44 @@ public final class ManifestFetcher {
     Queue<ServerAddress> candidates = unaskedServers.isEmpty() ? cancelledServers : unaskedServers;
     if (candidates.isEmpty()) {
       long deadlineMs =
-          attempts.isEmpty()
+          attempts.stream().allMatch(Attempt::isUnansweredRetry)
               ? lastFailureMs + RENEWAL_TIMEOUT_MS
-              : Math.max(lastRequestMs, lastProgressMs) + TIMEOUT_MS;
+              : Math.max(timeoutStartMs, lastProgressMs) + TIMEOUT_MS;
       if (nowMs >= deadlineMs) {
         fail();
         return;
+      }
+      if (nowMs >= computeNextRetryMs(isReceiving)) {
+        startAttempt(new Attempt(retries.remove().server(), true), nowMs);
       }
     } else if ((isRequestDue && !isReceiving) || nowMs >= computeNextRequestMs(isReceiving)) {
       if (isReceiving) {
         comparisonSpacingMs = Math.min(2 * comparisonSpacingMs, MAX_COMPARISON_SPACING_MS);
       }
-      lastRequestMs = nowMs;
-      requestCount++;
-      var attempt = new Attempt(candidates.remove());
-      attempts.add(attempt);
-      downloader.accept(attempt.download);
+      timeoutStartMs = nowMs;
+      startAttempt(new Attempt(candidates.remove(), false), nowMs);
     }
     long nextMs =
-        candidates.isEmpty()
-            ? windowEndMs
-            : Math.min(windowEndMs, computeNextRequestMs(isReceiving));
+        Math.min(
+            windowEndMs,
+            candidates.isEmpty()
+                ? computeNextRetryMs(isReceiving)
+                : computeNextRequestMs(isReceiving));
     cancelTimer();
     timer = eventLoop.schedule(() -> pollDownloads(false), nextMs - nowMs, TimeUnit.MILLISECONDS);
+  }
+
+  private void startAttempt(Attempt attempt, long nowMs) {
+    lastRequestMs = nowMs;
+    requestCount++;
+    attempts.add(attempt);
+    downloader.accept(attempt.download);
+  }
+
+  private long computeNextRetryMs(boolean isReceiving) {
+    return isReceiving || retries.isEmpty()
+        ? Long.MAX_VALUE
+        : Math.max(retries.element().dueMs(), computeNextRequestMs(false));
   }
 
   private long readClockMs() {
@@ -220,8 +247,15 @@ public final class ManifestFetcher {
       cause = String.valueOf(e.getMessage());
     }
     attempts.remove(attempt);
-    lastFailureMs = readClockMs();
-    failures.add(attempt.server.endpoint() + " " + cause);
+    long nowMs = readClockMs();
+    if (!attempt.isUnansweredRetry()) {
+      lastFailureMs = nowMs;
+      failures.add(attempt.server.endpoint() + " " + cause);
+    }
+    if (failure != null
+        && (attempt.download.getProgressBytes() == 0 || disconnectedServers.add(attempt.server))) {
+      retries.add(new Retry(attempt.server, nowMs + RETRY_DELAY_MS));
+    }
     pollDownloads(true);
   }
 
@@ -236,11 +270,13 @@ public final class ManifestFetcher {
   /** A running download from one server. */
   private final class Attempt {
     final ServerAddress server;
+    final boolean isRetry;
     final Download download;
     int progressBytes;
     int windowStartBytes;
 
-    Attempt(ServerAddress server) {
+    Attempt(ServerAddress server, boolean isRetry) {
+      this.isRetry = isRetry;
       this.server = server;
       Title title = descriptor.title();
       download =
@@ -254,6 +290,10 @@ public final class ManifestFetcher {
       download.allowLength(
           new Manifest.Layout(title.byteCount(), title.pieceBytes(), FileIndex.MAX_ENCODED_BYTES)
               .getManifestLength());
+    }
+
+    boolean isUnansweredRetry() {
+      return isRetry && download.getProgressBytes() == 0;
     }
 
     boolean hasBegun() {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,7 @@ class ManifestFetcherTest {
   private TitleDescriptor descriptor;
   private TitleDescriptor renewedDescriptor;
   private int renewalCount;
+  private Predicate<Download> isRefused = download -> false;
   private int nowMs;
   private int downlinkBytesPerMs = 250;
   private int firstByteMs = 50;
@@ -138,15 +140,37 @@ class ManifestFetcherTest {
 
   @Test
   void renewalsWithoutANewServerDoNotExtendTheFetch() {
-    startFetch(1);
-    runUntil(100);
+    isRefused = download -> true;
 
-    listRunningDownloads().get(0).end(FailureKind.UNREACHABLE);
+    startFetch(1);
     runUntil(6_000);
 
     assertThat(renewalCount).isPositive();
     assertThat(result).isCompletedExceptionally();
-    assertThat(startMsByDownload).hasSize(1);
+    assertThat(startMsByDownload).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2000", "2, 12000"})
+  void restartedServerIsAskedAgain(int serverCount, int restartMs) {
+    bytesPerStepByServer = server -> server == 0 ? Integer.MAX_VALUE : 0;
+    isRefused = download -> download.source.endpoint().port() == 1 && nowMs < restartMs;
+
+    startFetch(serverCount);
+    runUntil(restartMs + 11_000);
+
+    assertThat(result).isCompleted();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, 6000", "512, 0, 6000", "2, 100000, 30000"})
+  void retriesOfFailingServersEnd(int serverCount, int sentBytes, int endMs) {
+    isRefused = download -> download.getReceivedBytes() >= sentBytes;
+
+    startFetch(serverCount);
+    runUntil(endMs + serverCount * STEP_MS);
+
+    assertThat(result).isCompletedExceptionally();
   }
 
   @Test
@@ -198,6 +222,9 @@ class ManifestFetcherTest {
 
   private void runUntil(int endMs) {
     for (; nowMs < endMs && !result.isDone(); nowMs += STEP_MS) {
+      listRunningDownloads().stream()
+          .filter(isRefused)
+          .forEach(download -> download.end(FailureKind.UNREACHABLE));
       List<Download> sending =
           listRunningDownloads().stream()
               .filter(download -> nowMs >= startMsByDownload.get(download) + firstByteMs)

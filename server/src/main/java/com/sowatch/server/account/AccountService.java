@@ -302,7 +302,7 @@ public final class AccountService implements AutoCloseable {
       withdrawalProbe.discardResults();
       return location;
     }
-    TitleRecord.State state = withdrawalProbe.findState(location);
+    TitleRecord.State state = withdrawalProbe.findState(locations.removeOmittedServers(location));
     if (state == TitleRecord.State.DELETED && titleId == null) {
       throw new HttpError(
           503, "the title is deleted, and the trackers cannot name a successor now");

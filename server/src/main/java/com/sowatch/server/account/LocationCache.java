@@ -207,6 +207,13 @@ final class LocationCache implements AutoCloseable {
     }
   }
 
+  /** Returns {@code location} with only the servers that the trackers named last. */
+  TitleLocation removeOmittedServers(TitleLocation location) {
+    CatalogueEntry entry = location.entry();
+    CachedTitle cached = findCachedTitle(new TitleSelector(entry.name(), entry.title().id()));
+    return cached == null ? location : createLocation(cached, Long.MIN_VALUE);
+  }
+
   boolean isCached(TitleSelector title) {
     return findCachedTitle(title) != null;
   }
@@ -237,7 +244,7 @@ final class LocationCache implements AutoCloseable {
       Stream<TitleLocation> locations =
           titles.values().stream()
               .flatMap(byId -> byId.values().stream())
-              .map(cached -> createLocation(cached, Long.MAX_VALUE));
+              .map(cached -> createLocation(cached, Long.MIN_VALUE));
       if (!file.writeLocations(savedDirectory, locations)) {
         isChanged.set(true);
       }

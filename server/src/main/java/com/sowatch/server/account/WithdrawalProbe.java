@@ -11,6 +11,7 @@ import com.sowatch.source.http.PieceProtocol;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,13 +129,23 @@ final class WithdrawalProbe implements AutoCloseable {
   private List<ServerAddress> selectServers(TitleLocation location, Probe probe) {
     Refusal refusal = probe.refusal.get();
     HashFunction order = Hashing.murmur3_32_fixed((int) (probe.startMs / SELECTION_INTERVAL_MS));
-    return (refusal == null ? location.servers() : List.of(refusal.server()))
-        .stream()
-            .filter(server -> server.keyFingerprint() != null)
-            .sorted(Comparator.comparingInt(server -> order.hashLong(server.serverId()).asInt()))
-            .filter(server -> !silentServers.contains(server) || retriedServers.add(server))
-            .limit(SERVER_COUNT)
-            .toList();
+    Map<Boolean, List<ServerAddress>> serversBySilence =
+        (refusal == null ? location.servers() : List.of(refusal.server()))
+            .stream()
+                .filter(server -> server.keyFingerprint() != null)
+                .sorted(
+                    Comparator.comparingInt(server -> order.hashLong(server.serverId()).asInt()))
+                .collect(Collectors.partitioningBy(silentServers::contains));
+    // Silent servers are asked in addition, so that they displace none that may answer.
+    List<ServerAddress> selected = new ArrayList<>();
+    serversBySilence.getOrDefault(true, List.of()).stream()
+        .filter(retriedServers::add)
+        .limit(SERVER_COUNT)
+        .forEach(selected::add);
+    serversBySilence.getOrDefault(false, List.of()).stream()
+        .limit(SERVER_COUNT)
+        .forEach(selected::add);
+    return selected;
   }
 
   /** No title has the requested piece, so the answer is 404 or 410, and takes no slot. */

@@ -229,6 +229,7 @@ class LocationOutageTest {
     assertThat(locateTitle("film", null).servers())
         .extracting(ServerAddress::serverId)
         .containsExactlyElementsOf(List.of(2L, 1L).subList(0, expectedCount));
+    assertThat(cache.removeOmittedServers(locateTitle("film", null)).servers()).hasSize(1);
   }
 
   @Test

@@ -8,6 +8,7 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
@@ -31,11 +32,14 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,6 +125,31 @@ class WithdrawalProbeTest {
     }
 
     await().atMost(MockTracker.TIMEOUT).until(() -> probedIds.size() > 16);
+  }
+
+  @Test
+  void failedServersDoNotDisplaceTheOneThatKnows() {
+    ServerAddress live = servers.getFirst();
+    // The handshake fails, because these have another fingerprint.
+    KeyFingerprint otherKey = SourceIdentity.generate().getFingerprint();
+    servers =
+        LongStream.rangeClosed(2, 25)
+            .mapToObj(id -> new ServerAddress(id, live.endpoint(), otherKey))
+            .collect(Collectors.toCollection(ArrayList::new));
+    await()
+        .atMost(MockTracker.TIMEOUT)
+        .until(() -> {
+          probe.findState(createLocation(0));
+          return clockMs.addAndGet(5_000) > 200_000;
+        });
+    servers.add(live);
+    state = TitleRecord.State.WITHDRAWN;
+
+    for (int titleId = 1; titleId <= 5; titleId++) {
+      TitleLocation location = createLocation(titleId);
+      clockMs.addAndGet(10_000);
+      await().atMost(Duration.ofSeconds(10)).until(() -> probe.findState(location) == state);
+    }
   }
 
   @Test

@@ -59,11 +59,11 @@ public final class MultiAddressClient {
    * the other addresses.
    *
    * @param attemptDelay the time without a response after which the next address is also asked
-   * @param retriesServerErrors whether a status from 500 also leads to the next address. It is then
-   *     returned only if no other address answers better within twice {@code attemptDelay}. A
-   *     response with {@link ServiceRequests#STALE_HEADER} then waits {@code attemptDelay} for a
-   *     current one, and a request without any response is repeated, also at addresses that the JVM
-   *     has not cached.
+   * @param retriesServerErrors whether a status from 500, or a proxy's refusal, also leads to the
+   *     next address. It is then returned only if no other address answers better within twice
+   *     {@code attemptDelay}. A response with {@link ServiceRequests#STALE_HEADER} then waits
+   *     {@code attemptDelay} for a current one, and a request without any response is repeated,
+   *     also at addresses that the JVM has not cached.
    */
   public MultiAddressClient(
       HttpClient httpClient,
@@ -244,7 +244,7 @@ public final class MultiAddressClient {
 
     /** A service or proxy may refuse the repetition of a request that is about to succeed. */
     private void onRepeatedResponse(HttpResponse<byte[]> response) {
-      if (!FINAL_STATUSES.contains(response.statusCode())) {
+      if (!FINAL_STATUSES.contains(response.statusCode()) || isProxyRefusal(response)) {
         return;
       }
       if (isStale(response)) {
@@ -252,6 +252,15 @@ public final class MultiAddressClient {
       } else {
         result.complete(response);
       }
+    }
+
+    /** A proxy whose service has died or moved may answer 403 or 404, as well as 502. */
+    private static boolean isProxyRefusal(HttpResponse<byte[]> response) {
+      int status = response.statusCode();
+      return status != 200
+          && status != 401
+          && status != 410
+          && !ServiceRequests.isApiError(response.body());
     }
 
     private boolean isStale(HttpResponse<byte[]> response) {
@@ -269,7 +278,7 @@ public final class MultiAddressClient {
 
     private synchronized void onResponse(int index, HttpResponse<byte[]> response) {
       int status = response.statusCode();
-      boolean isRetried = retriesServerErrors && status >= 500;
+      boolean isRetried = retriesServerErrors && (status >= 500 || isProxyRefusal(response));
       // Stale services may disagree, so later requests stay with the one that answered first.
       if (staleResponse == null || !(isRetried || isStale(response))) {
         preferAddress(isRetried || status == 502 || status == 503 ? index + 1 : index);
@@ -279,9 +288,6 @@ public final class MultiAddressClient {
       } else if (isStale(response)) {
         recordStaleResponse(response);
         continueAfterFailure();
-      } else if (retriesServerErrors && status != 200 && status != 401 && status != 410) {
-        // The proxy at a moved service's old address may answer 403 or 404.
-        askNewAddresses(() -> result.complete(response));
       } else {
         result.complete(response);
       }
@@ -307,19 +313,19 @@ public final class MultiAddressClient {
         startAttempt(startedCount);
       } else if (retriesServerErrors
           && (staleResponse == null || staleResponse.statusCode() != 200)) {
-        askNewAddresses(this::completeWithFallback);
+        askNewAddresses();
       } else {
         completeWithFallback();
       }
     }
 
-    /** Runs {@code fallback} once they have failed too, or after twice the attempt delay. */
-    private void askNewAddresses(Runnable fallback) {
+    private void askNewAddresses() {
       if (!result.isDone()) {
         EXECUTOR.execute(() -> {
-          var unused = sendToNewAddresses().whenComplete((ignored, error) -> fallback.run());
+          var unused =
+              sendToNewAddresses().whenComplete((ignored, error) -> completeWithFallback());
         });
-        runAfter(attemptDelay.multipliedBy(2), fallback);
+        runAfter(attemptDelay.multipliedBy(2), this::completeWithFallback);
       }
     }
 

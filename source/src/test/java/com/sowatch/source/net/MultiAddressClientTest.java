@@ -198,6 +198,34 @@ class MultiAddressClientTest {
     assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {403, 404, 429})
+  void refusalByAProxyLeadsToTheNextAddress(int status) throws Exception {
+    startService("localhost", LONG_DELAY);
+    startFirstService(exchange -> exchange.sendResponseHeaders(status, -1));
+
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Not Found, 200", "{\"error\": \"the title is deleted\"}, 404"})
+  void staleResponseOverrulesOnlyThe404OfAProxy(String body, int expectedStatus) throws Exception {
+    resolver =
+        host ->
+            new InetAddress[] {
+              host.equals("localhost") ? firstAddress : service.getAddress().getAddress()
+            };
+    startService("localhost", LONG_DELAY);
+    service.createContext("/path", createStaleHandler(200));
+    startFirstService(exchange -> {
+      exchange.sendResponseHeaders(404, body.length());
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+      exchange.close();
+    });
+
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(expectedStatus);
+  }
+
   @Test
   void rateLimitedRepetitionDoesNotFailTheRequest() throws Exception {
     resolver = host -> new InetAddress[] {firstAddress};
