@@ -7,6 +7,8 @@ import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ final class RecordHistories {
   static final String RETURNED_DELETION_PREFIX = "titles/returned-deletion/";
 
   private static final String PUBLICATION_FIELD = "publication";
+  private static final String DETACHED_FIELD = "detached";
   private static final String RENUMBERING_FIELD = "renumbering";
 
   private RecordHistories() {}
@@ -37,10 +40,12 @@ final class RecordHistories {
   /** Merges a record of another founding's {@code table}, and returns the id that it has here. */
   static int importRecord(CatalogueEdit edit, TitleRecord record, ControlTable table) {
     var history = new TitleHistory(0, readValues(record, table), "");
-    if (mergeHistory(edit, record, history)) {
+    int firstId = Objects.requireNonNullElse(history.findOriginalId(), record.getId());
+    if (!ReusedIds.isDeletedUnderEitherId(edit, record, firstId)
+        && mergeHistory(edit, record, history)) {
       return record.getId();
     }
-    TitleRecord renumbered = ReusedIds.assignNewId(edit, record, record.getId());
+    TitleRecord renumbered = ReusedIds.assignNewId(edit, record, firstId);
     mergeHistory(edit, renumbered, history);
     return renumbered.getId();
   }
@@ -109,10 +114,17 @@ final class RecordHistories {
     if (history == null) {
       return edit.mergeRecord(BackupBounds.assignVersion(edit, record));
     }
+    Map<String, String> values = new HashMap<>(history.values());
+    if (Objects.equals(history.findOriginalId(), record.getId())) {
+      // The title has its first id here.
+      values
+          .keySet()
+          .removeAll(Set.of(TitleHistory.ORIGINAL_ID_FIELD, RENUMBERING_FIELD, DETACHED_FIELD));
+    }
     var backup = new ControlTable();
     mapFieldsToKeys(record)
         .forEach((field, key) -> {
-          String value = history.values().get(field);
+          String value = values.get(field);
           if (value != null) {
             backup.applyTransaction(new Transaction(Map.of(), Map.of(key, value)));
           }
@@ -131,7 +143,7 @@ final class RecordHistories {
         Map.entry(TitleHistory.RETURNED_DELETION_FIELD, RETURNED_DELETION_PREFIX + titleId),
         Map.entry(TitleHistory.ORIGINAL_ID_FIELD, ReusedIds.ORIGINAL_ID_PREFIX + titleId),
         Map.entry(RENUMBERING_FIELD, ReusedIds.RENUMBERING_PREFIX + titleId),
-        Map.entry("detached", ReusedIds.DETACHED_PREFIX + titleId),
+        Map.entry(DETACHED_FIELD, ReusedIds.DETACHED_PREFIX + titleId),
         Map.entry("retention", CatalogueEdit.RETENTION_PREFIX + titleId),
         Map.entry("withdrawal", CatalogueEdit.WITHDRAWAL_PREFIX + name),
         Map.entry("deletion", CatalogueEdit.DELETION_PREFIX + name),

@@ -65,14 +65,29 @@ final class ReusedIds {
    */
   static boolean isRenumberedElsewhere(
       CatalogueEdit edit, TitleRecord record, int originalId, long renumberingMs) {
-    TitleRecord original = edit.findRecord(originalId);
-    TitleRecord known = edit.findRecord(record.getId());
-    return (known == null || !known.entry().equals(record.entry()))
-        && original != null
-        && original
-            .entry()
-            .equals(TitleRegistration.fromEntry(record.entry()).createEntry(originalId))
+    return findUnrenumberedRecord(edit, record, originalId) != null
         && !BackupBounds.isInLostPeriod(edit, renumberingMs);
+  }
+
+  /** Returns whether {@code record} must merge under {@code originalId} for a deletion to apply. */
+  static boolean isDeletedUnderEitherId(CatalogueEdit edit, TitleRecord record, int originalId) {
+    TitleRecord original = findUnrenumberedRecord(edit, record, originalId);
+    return original != null
+        && (original.state() == TitleRecord.State.DELETED
+            || record.state() == TitleRecord.State.DELETED);
+  }
+
+  /** Returns the title of {@code record} if it has {@code originalId} here, and not its new id. */
+  private static @Nullable TitleRecord findUnrenumberedRecord(
+      CatalogueEdit edit, TitleRecord record, int originalId) {
+    TitleRecord known = edit.findRecord(record.getId());
+    TitleRecord original = edit.findRecord(originalId);
+    var originalEntry = TitleRegistration.fromEntry(record.entry()).createEntry(originalId);
+    return (known == null || !known.entry().equals(record.entry()))
+            && original != null
+            && original.entry().equals(originalEntry)
+        ? original
+        : null;
   }
 
   /** Returns {@code record} with its new id, which is the same in every call. */

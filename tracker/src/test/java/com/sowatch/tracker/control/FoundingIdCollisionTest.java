@@ -1,6 +1,7 @@
 package com.sowatch.tracker.control;
 
 import static com.sowatch.admin.TitleRecord.State.AVAILABLE;
+import static com.sowatch.admin.TitleRecord.State.DELETED;
 import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -122,8 +123,23 @@ class FoundingIdCollisionTest extends ModelCluster {
     mergeFoundings(first, second);
 
     int titleId = first.catalogue.findTitle("film").title().id();
+    // Servers find a file under a title's id, its first id, and those of their rejected records.
+    assertThat(titleId).isEqualTo(isNewIdUsed ? 0 : 1);
     assertThat(first.store.getValue(ReusedIds.ORIGINAL_ID_PREFIX + titleId))
-        .isEqualTo(isNewIdUsed ? "1" : "0");
+        .isEqualTo(isNewIdUsed ? null : "0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionInEitherFoundingCoversBothIds(boolean isDeletedInFirst) throws Exception {
+    first.publishTitle("film", 1);
+    second.publishTitle("series", 2);
+    second.catalogue.mergeRecords(readRecords(first), signer);
+    (isDeletedInFirst ? first : second).changeState("film", DELETED);
+
+    mergeFoundings(first, second);
+
+    assertThat(first.readStates("film")).containsOnly(DELETED);
   }
 
   static IntStream listSeeds() {
