@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,7 @@ public final class TrackerDiscovery implements AutoCloseable {
   private final Thread thread;
   private volatile boolean isReachable;
   private volatile @Nullable UrlReader urlReader;
+  private volatile BooleanSupplier hasQuorum = () -> true;
   private List<URI> configuredUrls;
   private List<URI> memberUrls = List.of();
 
@@ -44,8 +46,12 @@ public final class TrackerDiscovery implements AutoCloseable {
     return isReachable;
   }
 
-  /** Polls {@code reader} while no tracker answers, since restored ones may have other URLs. */
-  public void setUrlReader(UrlReader reader) {
+  /**
+   * Polls {@code reader} while no tracker answers or none has a quorum, since restored trackers may
+   * have other URLs.
+   */
+  public void setUrlReader(UrlReader reader, BooleanSupplier hasQuorum) {
+    this.hasQuorum = hasQuorum;
     urlReader = reader;
   }
 
@@ -65,7 +71,7 @@ public final class TrackerDiscovery implements AutoCloseable {
           isReachable = e instanceof HttpError error && error.getStatus() == 404;
           LOGGER.debug("Cannot list the trackers: {}", e.getMessage());
         }
-        if (!isReachable) {
+        if (!isReachable || !hasQuorum.getAsBoolean()) {
           reloadConfiguredUrls();
         }
         Thread.sleep(interval);
@@ -87,7 +93,7 @@ public final class TrackerDiscovery implements AutoCloseable {
         client.setUrls(Stream.concat(urls.stream(), client.getUrls().stream()).distinct().toList());
       }
     } catch (IOException | IllegalArgumentException e) {
-      LOGGER.warn("No tracker answers, and trackers.urls cannot be read: {}", e.getMessage());
+      LOGGER.warn("Cannot read trackers.urls again: {}", e.getMessage());
     }
   }
 

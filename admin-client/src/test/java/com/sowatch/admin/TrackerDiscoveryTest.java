@@ -45,17 +45,33 @@ class TrackerDiscoveryTest {
         var discovery = new TrackerDiscovery(client, Duration.ofMillis(20))) {
       var readCount = new AtomicInteger();
       await().until(discovery::isReachable);
-      discovery.setUrlReader(() -> {
-        if (readCount.incrementAndGet() == 1) {
-          throw new IllegalArgumentException("the file is incomplete");
-        }
-        return List.of(getUrl(restored));
-      });
+      discovery.setUrlReader(
+          () -> {
+            if (readCount.incrementAndGet() == 1) {
+              throw new IllegalArgumentException("the file is incomplete");
+            }
+            return List.of(getUrl(restored));
+          },
+          () -> true);
       await().during(Duration.ofMillis(200)).until(() -> readCount.get() == 0);
 
       configured.close();
 
       await().until(() -> client.getUrls().contains(getUrl(restored)) && discovery.isReachable());
+    }
+  }
+
+  @Test
+  void correctedUrlsAreUsedBesideATrackerWithoutAQuorum() throws IOException {
+    try (HttpService survivor = startTracker();
+        HttpService restored = startTracker();
+        var client = new AdminClient(new AdminSettings(List.of(getUrl(survivor)), null), () -> "");
+        var discovery = new TrackerDiscovery(client, Duration.ofMillis(20))) {
+      await().until(discovery::isReachable);
+
+      discovery.setUrlReader(() -> List.of(getUrl(restored)), () -> false);
+
+      await().until(() -> client.getUrls().contains(getUrl(restored)));
     }
   }
 

@@ -175,7 +175,7 @@ public final class ContentServer implements AutoCloseable {
 
   /** See {@link TrackerDiscovery#setUrlReader}. */
   public void setTrackerUrlReader(TrackerDiscovery.UrlReader reader) {
-    discovery.setUrlReader(reader);
+    discovery.setUrlReader(reader, catalogue::isCurrent);
   }
 
   public Endpoint getAddress() {
