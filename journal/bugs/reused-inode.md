@@ -2,7 +2,7 @@
 
 Status: fixed
 
-A lead from reading the fix of [catalog-5](catalog-5.md), reproduced in a test on ext4.
+A lead from reading the fix of [catalog-5](catalog-5.md), reproduced in a test on ext4. A model testing servers found it on real processes too. Its script now stops at its own precondition, since no inode is reused in 10 replacements.
 
 **Cause.** A replaced directory was recognized by its inode. One that is deleted and created again gets the same inode, so the seed counted as deleted by the operator.
 

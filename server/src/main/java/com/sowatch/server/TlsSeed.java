@@ -1,7 +1,9 @@
 package com.sowatch.server;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SecretFiles;
+import com.sowatch.server.catalogue.StoredCopy;
 import com.sowatch.source.storage.FileStamp;
 import java.io.Closeable;
 import java.io.IOException;
@@ -46,7 +48,7 @@ final class TlsSeed implements Closeable {
    * Stores the seed again if a renewal has replaced its directory. A file that was only deleted
    * stays so, since that is how an operator changes the key.
    */
-  void followDirectory() throws IOException {
+  synchronized void followDirectory() throws IOException {
     if (directoryKey == null) {
       return;
     }
@@ -59,8 +61,23 @@ final class TlsSeed implements Closeable {
     }
   }
 
+  /** Follows the directory once more, on another thread in case its disk hangs. */
   @Override
   public void close() throws IOException {
+    Runnable lastStep =
+        () -> {
+          try {
+            followDirectory();
+          } catch (IOException e) {
+            LOGGER.error("Cannot store the TLS seed again: {}", e.toString());
+          }
+        };
+    Uninterruptibles.joinUninterruptibly(
+        Thread.ofPlatform().name("seed-writer").daemon().start(lastStep), StoredCopy.FLUSH_TIMEOUT);
+    releaseDirectory();
+  }
+
+  private void releaseDirectory() throws IOException {
     Closeable handle = directoryHandle;
     if (handle != null) {
       handle.close();
@@ -69,7 +86,7 @@ final class TlsSeed implements Closeable {
 
   @SuppressWarnings("StreamResourceLeak") // The handle is closed by close().
   private void adoptDirectory(@Nullable Object key) throws IOException {
-    close();
+    releaseDirectory();
     directoryKey = key;
     try {
       directoryHandle = Files.newDirectoryStream(directory);

@@ -52,6 +52,20 @@ class TlsSeedTest {
   }
 
   @Test
+  void closeStoresTheSeedInAReplacedDirectory(@TempDir Path parent) throws IOException {
+    Credential credential = KeyRing.generate().issueCredential(Role.SERVER, 1, Instant.now(), null);
+    Path directory = Files.createDirectory(parent.resolve("secrets"));
+    byte[] seed = TlsSeed.loadOrCreate(List.of(directory), credential);
+
+    try (var _ = new TlsSeed(directory, credential, seed)) {
+      Files.move(directory, parent.resolve("previous"));
+      Files.createDirectory(directory);
+    }
+
+    assertThat(TlsSeed.loadOrCreate(List.of(directory), credential)).isEqualTo(seed);
+  }
+
+  @Test
   void credentialDoesNotYieldAStoredSeed(@TempDir Path own, @TempDir Path other)
       throws IOException {
     Credential credential = KeyRing.generate().issueCredential(Role.SERVER, 1, Instant.now(), null);
