@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -154,8 +155,13 @@ final class FoundingMerger {
           .mergeTable(store, layout.getValue());
     }
     if (isSealed || sourceIds.isEmpty()) {
-      LOG.warn("nodes {} of a second founding must rejoin this cluster", statuses.keySet());
-      crossFoundingRpc.callNodes(statuses.keySet(), DISCARD, merge);
+      // A node that this cluster has removed is not polled, and its calls would stop all writes.
+      Set<Integer> nodeIds = new TreeSet<>();
+      statuses.values().forEach(status -> nodeIds.addAll(status.summary.memberIds()));
+      nodeIds.removeAll(layout.getValue().getMemberIds());
+      nodeIds.addAll(statuses.keySet());
+      LOG.warn("nodes {} of a second founding must rejoin this cluster", nodeIds);
+      crossFoundingRpc.callNodes(nodeIds, DISCARD, merge);
     }
   }
 

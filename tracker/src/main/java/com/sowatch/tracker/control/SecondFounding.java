@@ -60,12 +60,7 @@ final class SecondFounding {
           targetIds.containsAll(memberIds) && targetIds.size() > memberIds.size();
       boolean dependsOnTarget =
           containsMajority(targetIds, controlIds) && !containsMajority(memberIds, targetControlIds);
-      boolean hasRemovedMember =
-          memberIds.stream()
-              .anyMatch(id -> targetLayout.nodes().containsKey(id) && !targetIds.contains(id));
-      return isProperSubset || (dependsOnTarget && !hasRemovedMember)
-          ? ""
-          : "its members are " + memberIds;
+      return isProperSubset || dependsOnTarget ? "" : "its members are " + memberIds;
     }
 
     private static boolean containsMajority(List<Integer> nodeIds, List<Integer> groupIds) {
@@ -199,10 +194,27 @@ final class SecondFounding {
     Layout merged =
         merger.mergeSplits(
             merger.mergeNodes(merger.mergeShardCount(edit.getDraft(), layout, downIds)), mergedIds);
+    merged = SplitInheritor.copySplits(merged, findUnpinnedSuccessors(edit, merged));
     edit.writeValue(ControlPlane.LAYOUT_KEY, Json.toText(merged));
     if (!merged.splits().equals(layout.splits())) {
       SplitRealigner.requestRealignment(edit.getDraft());
     }
+  }
+
+  /** One founding may have replaced or renumbered a title that the other has split. */
+  private static Map<Integer, Integer> findUnpinnedSuccessors(CatalogueEdit edit, Layout layout) {
+    Map<Integer, Integer> successorIds = new HashMap<>();
+    for (int titleId : layout.splitPinsMs().keySet()) {
+      TitleRecord record = edit.findRecord(titleId);
+      TitleRecord current =
+          record == null || record.state() == TitleRecord.State.DELETED
+              ? null
+              : edit.findCurrentRecord(record.entry().name());
+      if (current != null && !layout.splitPinsMs().containsKey(current.getId())) {
+        successorIds.put(titleId, current.getId());
+      }
+    }
+    return successorIds;
   }
 
   private void writeMinMapVersion(CatalogueEdit edit) {

@@ -25,6 +25,10 @@ final class SplitInheritor {
     Layout layout =
         Json.MAPPER.readValue(
             Objects.requireNonNull(draft.getValue(ControlPlane.LAYOUT_KEY)), Layout.class);
+    draft.putValue(ControlPlane.LAYOUT_KEY, Json.toText(copySplits(layout, successorIds)));
+  }
+
+  static Layout copySplits(Layout layout, Map<Integer, Integer> successorIds) {
     var splits = new HashMap<>(layout.splits());
     var pinsMs = new HashMap<>(layout.splitPinsMs());
     successorIds.forEach((titleId, successorId) -> {
@@ -33,6 +37,6 @@ final class SplitInheritor {
         pinsMs.put(successorId, pinsMs.get(titleId));
       }
     });
-    draft.putValue(ControlPlane.LAYOUT_KEY, Json.toText(layout.withSplits(splits, pinsMs)));
+    return layout.withSplits(splits, pinsMs);
   }
 }

@@ -137,10 +137,21 @@ class LayoutMergerTest extends ModelCluster {
   }
 
   @Test
-  void foundingWithARemovedNodeIsRefused() throws Exception {
+  void founderThatTheFirstFoundingRemovedStaysRemoved() throws Exception {
     setState(first, 2, REMOVED);
+    setState(second, 2, DRAINING);
 
-    assertThatThrownBy(() -> mergeFoundings(Set.of())).hasMessageContaining("its members are");
+    assertThat(mergeFoundings(Set.of()).getMemberIds()).containsExactly(0, 1, 3, 4);
+  }
+
+  @Test
+  void replacementInheritsASplitOfTheOtherFounding() throws Exception {
+    first.publishTitle("film", 1);
+    second.publishTitle("film", 1);
+    pinSplit(first, 2, 1_000);
+    int successorId = second.publishTitle("film", 2).title().id();
+
+    assertThat(mergeFoundings(Set.of()).splitPinsMs()).containsEntry(successorId, 1_000L);
   }
 
   private static Layout moveControlGroup(Layout current, Integer... nodeIds) {
