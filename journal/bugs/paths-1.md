@@ -31,11 +31,12 @@ Twelve readers played 4 Mbit/s for 90 s on downlinks of 3.5 to 4.7 Mbit/s, with 
 |---|---|---|---|
 | Before | 8, 30 | 25 | 149 s |
 | No new prefetch beside a starved transfer | 7, 7 | 10 | 129 s |
-| As it is now | 4, 6 | 7 | 126 s |
+| With interruptions too | 4, 6 | 7 | 126 s |
+| Only on short paths ([pace-2](pace-2.md)), as it is now | 8, 4 | 11 | 124 s |
 
-Peers supplied 65 to 66% in each. Extending the grace to complete pauses kept no further peer in the model, and delayed a dead one's replacement, so it was removed.
+Peers supplied 65 to 66% in each. So fewer pieces are late and servers are kept, but the real programs show no clear gain for peers. Extending the grace to complete pauses kept no further peer in the model, and delayed a dead one's replacement, so it was removed.
 
-**Open.** If the deadline leaves no time for that test, or the transfer pauses completely, its source is still replaced and avoided. All 7 late pieces, and 8 of the 10 reports, were at 1 MB, where two pieces at once fill the deadline.
+**Open.** If the deadline leaves no time for that test, the path is long, or the transfer pauses completely, its source is still replaced and avoided. In the last run, 9 late pieces and 6 of the 12 reports were at 1 MB, where two pieces at once fill the deadline.
 
 **Cost.** The downlink can be idle for 1 s beside a source that is really slow. An interrupted prefetch from a server needs a new connection.
 

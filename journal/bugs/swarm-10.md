@@ -8,4 +8,4 @@ Found by a model testing transfers between viewers and servers. 167 of 169 reque
 
 **Fix.** Progress includes the incomplete record, so a search ends with the first packets. The pause that a late transfer may make doubles, up to 5.6 s.
 
-**Test.** The longer timeouts have the test of [viewer-1](viewer-1.md). The count below TLS has no test in the project yet.
+**Test.** The longer timeouts have the test of [viewer-1](viewer-1.md). `IncompleteRecordTest` fails without the count below TLS.

@@ -8,6 +8,6 @@ Found by a model testing `watch`. With pieces of 256 KiB, a round trip of 250 ms
 
 **Fix.** The limit is at least the rate at which the bodies of the last two pieces arrived. The four viewers then got 21 to 27 Mbit/s. Scheduling still uses the old estimate.
 
-**Cost.** Behind a shaper whose burst is about as large as a piece, the limit is too high, and a player may choose too high a rendition. That was not measured.
+**Cost.** Behind a shaper whose burst is about as large as a piece, the limit is too high, and a player may choose too high a rendition: on 2 Mbit/s, pieces of 32 KiB were no longer paced with a burst of 64 kB. Pieces of 16 KiB or less keep the old limit ([pace-1](pace-1.md)).
 
 **Tests.** In `SlowPathTest`, `roundTripOfSmallPiecesIsNoLimitOfTheDownlink` and `limitOfASlowDownlinkExcludesTheRoundTrip` failed without the fix.

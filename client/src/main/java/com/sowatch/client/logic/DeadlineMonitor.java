@@ -18,7 +18,7 @@ final class DeadlineMonitor {
 
   private static final int SLOW_START_ROUND_TRIP_COUNT = 7;
   private static final int MIN_SLOW_START_MS = 1_400;
-  private static final int MAX_SHORT_ROUND_TRIP_MS = 200;
+  static final int MAX_SHORT_ROUND_TRIP_MS = 200;
 
   /** Up to this round trip, a new connection's slow start takes little of a deadline. */
   private static final int MAX_FAST_START_ROUND_TRIP_MS = 100;

@@ -62,14 +62,15 @@ final class StarvationMonitor {
     double bytesPerMs =
         (double) (receivedBytes - transfer.sampledBytes) / (nowMs - transfer.sampledMs);
     boolean isStarting =
-        receivedBytes == 0
-            || bytesPerMs > DeadlineMonitor.SLOW_START_GROWTH * transfer.sampledBytesPerMs;
+        bytesPerMs > DeadlineMonitor.SLOW_START_GROWTH * transfer.sampledBytesPerMs;
     double shareBytesPerMs = downlink.getExpectedBytesPerMs() / downlink.getTransferCount();
+    transfer.hasLateFirstByte |= receivedBytes == 0;
     transfer.sampledMs = nowMs;
     transfer.sampledBytes = receivedBytes;
     transfer.sampledBytesPerMs = bytesPerMs;
     if (!isStarting
         && downlink.getTransferCount() > 1
+        && isPathShort(transfer)
         && bytesPerMs < shareBytesPerMs / DeadlineMonitor.MAX_SHARE_VARIATION
         && transfer.getLength() - receivedBytes > bytesPerMs * (job.getDeadlineMs() - nowMs)) {
       markStarved(job, transfer, nowMs);
@@ -85,7 +86,7 @@ final class StarvationMonitor {
    */
   boolean prioritizeTransfer(PieceJob job, Transfer transfer, long nowMs) {
     long spareMs = job.getDeadlineMs() - nowMs - MIN_REPLACEMENT_SLACK_MS;
-    if (!downlink.isSlow() || estimateRemainingMs(job) >= spareMs) {
+    if (!downlink.isSlow() || !isPathShort(transfer) || estimateRemainingMs(job) >= spareMs) {
       return false;
     }
     if (downlink.getTransferCount() > 1) {
@@ -100,6 +101,19 @@ final class StarvationMonitor {
       }
     }
     return nowMs < transfer.recoveryEndMs && remainingMs < spareMs;
+  }
+
+  /**
+   * On a long path, the round trip and not the downlink limits transfers, so none gains if others
+   * yield, and an interrupted one loses its connection.
+   */
+  private boolean isPathShort(Transfer transfer) {
+    return !transfer.hasLateFirstByte
+        && jobs.stream()
+            .allMatch(job ->
+                job.transfer == null
+                    || environment.getRoundTripMs(job.transfer)
+                        <= DeadlineMonitor.MAX_SHORT_ROUND_TRIP_MS);
   }
 
   private static void markStarved(PieceJob job, Transfer transfer, long nowMs) {

@@ -23,6 +23,9 @@ public final class Transfer {
   int sampledBytes;
   double sampledBytesPerMs;
 
+  /** Some sample found no byte. */
+  boolean hasLateFirstByte;
+
   /** If other transfers have starved this one, until when its rate may not be its source's. */
   long recoveryEndMs = Long.MIN_VALUE;
 

@@ -110,9 +110,13 @@ public final class Download {
     return roundTripMs;
   }
 
-  /** Returns the rate of the body after its first chunk, or 0 if it has had only one. */
+  /**
+   * Returns a lower bound of the body's rate after its first chunk. The rest of that chunk's TLS
+   * record had arrived with it.
+   */
   public double getArrivalBytesPerMs() {
-    return (double) (receivedBytes - firstChunkBytes) / Math.max(1, latestChunkMs - firstChunkMs);
+    int laterBytes = Math.max(0, receivedBytes - firstChunkBytes - MAX_TLS_RECORD_BYTES);
+    return (double) laterBytes / Math.max(1, latestChunkMs - firstChunkMs);
   }
 
   public boolean isRetryInvited() {

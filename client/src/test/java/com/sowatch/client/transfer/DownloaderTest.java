@@ -43,6 +43,19 @@ class DownloaderTest {
   }
 
   @Test
+  void chunksOfOneTlsRecordGiveNoArrivalRate() {
+    var source = new SourceAddress(Endpoint.parse("127.0.0.1:1"), MockServers.FINGERPRINT);
+    var download = new Download(source, "/", "pass", 0, 65_536, _ -> {});
+
+    download.appendBytes(Unpooled.wrappedBuffer(new byte[1_000]));
+    download.appendBytes(Unpooled.wrappedBuffer(new byte[15_384]));
+    assertThat(download.getArrivalBytesPerMs()).isZero();
+
+    download.appendBytes(Unpooled.wrappedBuffer(new byte[16_384]));
+    assertThat(download.getArrivalBytesPerMs()).isPositive();
+  }
+
+  @Test
   void parallelDownloadsKeepTheirConnections() throws Exception {
     Set<InetSocketAddress> clientAddresses = ConcurrentHashMap.newKeySet();
     HttpServer server = MockServers.createServer();
