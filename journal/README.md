@@ -111,7 +111,6 @@ One file for each design decision: the problem, every option with its numbers, a
 ### Open
 
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
-- [cache-3: a small disk stops prefetching for two readers](bugs/cache-3.md)
 - [control-1: emptied founders found a second cluster](bugs/control-1.md)
 - [history-8: a drill's deletion destroys a file of a production cluster that was itself restored](bugs/history-8.md)
 - [K3: a forced recovery replaces a newer copy, and a sole survivor's old disk leads](bugs/K3.md)
@@ -133,14 +132,12 @@ One file for each design decision: the problem, every option with its numbers, a
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
-- [record-1: a title does not open beside a server that its descriptor lacks](bugs/record-1.md)
-- [retained-4: a restore misorders an old tracker's write that no history has](bugs/retained-4.md)
 - [reuse-2: a replaced title with a reused id stays outside the catalogue](bugs/reuse-2.md)
-- [reuse-3: a viewer of a renumbered title's original id ignores its withdrawal](bugs/reuse-3.md)
 - [reuse-4: a second loss without a restore drops the title that kept a reused id](bugs/reuse-4.md)
 - [splits-3: an upgrade changes a stored version's costs under the same tag](bugs/splits-3.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
+- [watch-2: another shard assigns a failed pair again](bugs/watch-2.md)
 
 ### Fixed
 
@@ -186,6 +183,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [bitrate-peak: a fast first piece kept a viewer on one slot through a bitrate peak](bugs/bitrate-peak.md)
 - [cache-1: a second viewing evicted each piece as soon as it was played](bugs/cache-1.md)
 - [cache-2: a lower limit evicted the whole cache](bugs/cache-2.md)
+- [cache-3: a small disk stops prefetching for two readers](bugs/cache-3.md)
 - [cache-4: a lasting write error drained the cache](bugs/cache-4.md)
 - [cached-manifests: manifests did not count toward the cache limit](bugs/cached-manifests.md)
 - [catalog-1: a renewal by root made a secret unreadable for its service](bugs/catalog-1.md)
@@ -270,6 +268,9 @@ One file for each design decision: the problem, every option with its numbers, a
 - [field-8: a server copies from another ISP beside an idle server in its own PID](bugs/field-8.md)
 - [final-1: two publications after a restore erase a returned withdrawal](bugs/final-1.md)
 - [final-2: a returned withdrawal misses an intermediate title](bugs/final-2.md)
+- [fork-2: a merge and the first cluster's `shard grow` wait for each other](bugs/fork-2.md)
+- [fork-4: the removal of an emptied founder keeps two foundings apart](bugs/fork-4.md)
+- [fork-5: a merge leaves a pinned split on a replaced id](bugs/fork-5.md)
 - [founding-1: a second founding's maps replace the first's](bugs/founding-1.md)
 - [founding-2: leftover trackers acknowledge writes beside a restored cluster](bugs/founding-2.md)
 - [founding-3: a second founding that calls its seeds stops all writes](bugs/founding-3.md)
@@ -289,6 +290,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [history-6: returned records undo a `publish` of the backup's own content](bugs/history-6.md)
 - [history-7: `publish --replace` after a restore erased a withdrawal that was returned later](bugs/history-7.md)
 - [history-9: after a restore, a replaced title is never deleted](bugs/history-9.md)
+- [hung-successor: one hung file keeps all replaced titles of a server from expiring](bugs/hung-successor.md)
+- [ids-8: an MPD in `dash/` beside a lone media playlist was not published](bugs/ids-8.md)
 - [impossible-titles: an impossible title name or id looks like a tracker outage](bugs/impossible-titles.md)
 - [K1: a removal and an emptied disk lose an acknowledged map](bugs/K1.md)
 - [K2: a forgotten vote can give one term two leaders](bugs/K2.md)
@@ -332,6 +335,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [lists-8: a change of leader ended a peer's backoff](bugs/lists-8.md)
 - [load-1: a lagging generator made the checker report silence that did not happen](bugs/load-1.md)
 - [load-2: a run with random faults passed although it never recovered](bugs/load-2.md)
+- [log-1: a pinned split collapses when PIDs that a later map added are removed](bugs/log-1.md)
+- [log-2: a new control leader trusted a new stream of keep-alives](bugs/log-2.md)
 - [maps-1: adding one PID crashed a tracker with open update streams](bugs/maps-1.md)
 - [maps-2: a paused control leader rolled followed maps back](bugs/maps-2.md)
 - [maps-3: a restore silently ended following](bugs/maps-3.md)
@@ -364,20 +369,31 @@ One file for each design decision: the problem, every option with its numbers, a
 - [merge-2: a removed tracker takes over a new cluster](bugs/merge-2.md)
 - [merge-3: a registration aborts an interrupted merge](bugs/merge-3.md)
 - [merge-4: a patch during a merge discards the second founding's map](bugs/merge-4.md)
+- [mixed-4: two more renewals locked a service out of its secret](bugs/mixed-4.md)
 - [moves-1: a link slower than the ping timeout blocks `node drain`](bugs/moves-1.md)
 - [moves-2: reads during a merge lack the second founding's writes](bugs/moves-2.md)
 - [moves-3: a write during a merge aborts it for good](bugs/moves-3.md)
+- [open-1: a server that restarts while a title opens is not asked again](bugs/open-1.md)
+- [open-2: a proxy's 404 hid the second account service](bugs/open-2.md)
+- [open-3: an old proxy's 404 overruled a moved account service's stale descriptor](bugs/open-3.md)
+- [open-4: retired servers hid a withdrawal from a cut-off account service](bugs/open-4.md)
+- [open-5: a survivor without a quorum kept a server from the restored trackers](bugs/open-5.md)
+- [open-6: a restart right after a renewal changed the TLS key](bugs/open-6.md)
 - [operator-1: failing JSON patches erased prefixes or a row of costs](bugs/operator-1.md)
 - [operator-2: `map import` still dropped rows after a quote, and read `1,250` as 1](bugs/operator-2.md)
 - [operator-3: a restore soon after a key rotation loses titles and undoes withdrawals](bugs/operator-3.md)
 - [operator-4: a cost patch after renaming 10,000 PIDs crashed two trackers](bugs/operator-4.md)
 - [operator-5: concurrent map patches were refused](bugs/operator-5.md)
+- [ops-1: `policy traversal` and `policy copy-budget` refused `--undo`](bugs/ops-1.md)
+- [ops-2: a running server never found trackers that were restored at other admin URLs](bugs/ops-2.md)
 - [outage-1: a stale account service kept viewers from a current one](bugs/outage-1.md)
 - [outage-2: a stale account service refused a title whose withdrawal was undone](bugs/outage-2.md)
 - [outage-3: a dead pooled connection blocked descriptors for 20 s](bugs/outage-3.md)
 - [outage-4: the JVM's address cache delayed playback after the account service moved](bugs/outage-4.md)
 - [outage-5: servers' pauses lengthened the wait for a dead server](bugs/outage-5.md)
 - [outage-6: descriptors lost live servers while the trackers received no datagrams](bugs/outage-6.md)
+- [pace-1: small pieces were paced above a slow downlink's rate](bugs/pace-1.md)
+- [pace-2: slow start on a long path counted as starvation](bugs/pace-2.md)
 - [paths-2: on a downlink below the bitrate, comparisons discarded healthy peers](bugs/paths-2.md)
 - [paths-3: a longer route with jitter stopped uploads without a bound](bugs/paths-3.md)
 - [paths-4: a viewer floods its tracker when the only server is dead](bugs/paths-4.md)
@@ -390,6 +406,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [peers-5: a tracker that missed an undo ends the playback of an available title](bugs/peers-5.md)
 - [peers-6: one accuser banned a peer during an upgrade](bugs/peers-6.md)
 - [pem-trailing-blanks: a listener refuses a certificate whose lines end in spaces](bugs/pem-trailing-blanks.md)
+- [periodic-task-exception: one exception stopped `WakeRelay` or `LeaderClockReader` for good](bugs/periodic-task-exception.md)
 - [playback-1: after a change of title, a read returned the previous title's bytes](bugs/playback-1.md)
 - [playback-2: one seek disabled server comparisons](bugs/playback-2.md)
 - [playback-3: with a read timeout below 4 s, no stall counted as late](bugs/playback-3.md)
@@ -410,6 +427,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [quorum-5: shards added after a recovery keep one replica](bugs/quorum-5.md)
 - [quorum-6: a failed link to the only target blocks `node remove`](bugs/quorum-6.md)
 - [quorum-7: emptied founders found a second cluster beside a reachable member](bugs/quorum-7.md)
+- [record-1: a title does not open beside a server that its descriptor lacks](bugs/record-1.md)
 - [records-1: a restore undoes what an earlier release published during an upgrade](bugs/records-1.md)
 - [records-2: one hung title file unlists all titles of a server](bugs/records-2.md)
 - [records-3: a server that learns of an undo by datagram does not report the title](bugs/records-3.md)
@@ -436,8 +454,11 @@ One file for each design decision: the problem, every option with its numbers, a
 - [retained-1: a restore loses an undo if both releases then replaced the title](bugs/retained-1.md)
 - [retained-2: a server with a hung disk does not exit on SIGTERM](bugs/retained-2.md)
 - [retained-3: small pieces stalled if no tracker had ever answered](bugs/retained-3.md)
+- [retained-4: a restore misorders an old tracker's write that no history has](bugs/retained-4.md)
 - [reuse-1: a 429 to a repeated account request failed the original](bugs/reuse-1.md)
+- [reuse-3: a viewer of a renumbered title's original id ignores its withdrawal](bugs/reuse-3.md)
 - [reuse-5: servers revoke each other's copies if file times lag their clocks](bugs/reuse-5.md)
+- [reused-inode: recreating the directory of a credential changes the TLS key at the next start](bugs/reused-inode.md)
 - [runbook-1: a restore revives a replaced title, and shortens its retention](bugs/runbook-1.md)
 - [runbook-2: a tracker that missed a key rotation captures its clients](bugs/runbook-2.md)
 - [runbook-3: after an undone withdrawal, a name gives the title that it replaced](bugs/runbook-3.md)
@@ -460,6 +481,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [splits-2: a patch could not copy a cost from a renamed PID](bugs/splits-2.md)
 - [splits-4: one ALTO stream made every backup of a large map fail](bugs/splits-4.md)
 - [stale-pacing: the gateway paced cached segments by an old estimate](bugs/stale-pacing.md)
+- [stale-rejection: a stale account service's 401 overrules another service](bugs/stale-rejection.md)
 - [start-1: a starting tracker answered without its policy or its routes](bugs/start-1.md)
 - [state-read-error: a read error at a viewer's start deleted its credential](bugs/state-read-error.md)
 - [stored-families: stored locations can lack every server of one address family](bugs/stored-families.md)
@@ -512,6 +534,10 @@ One file for each design decision: the problem, every option with its numbers, a
 - [W7: four overload checks were weakened](bugs/W7.md)
 - [W8: the checks of bans and starvation were weaker than the promises](bugs/W8.md)
 - [W9: tests of real processes fail now and then under contention](bugs/W9.md)
+- [watch-1: viewers resumed late if a moved account service's old address still answered](bugs/watch-1.md)
+- [watch-3: the gateway paced segments below the bitrate on a long path](bugs/watch-3.md)
+- [watch-4: a disk without free inodes ended caching at the next title](bugs/watch-4.md)
+- [watch-5: `watch` did not count the piece that a player was waiting for at Ctrl-C](bugs/watch-5.md)
 - [writes-1: a refused write got 200 when it was repeated](bugs/writes-1.md)
 - [writes-2: a tracker with an old map denied a committed PID](bugs/writes-2.md)
 - [writes-3: during an upgrade, a late write reversed one that an old tracker had acknowledged](bugs/writes-3.md)
@@ -531,5 +557,8 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Cannot happen
 
+- [cheapest-source: under faults, some lists do not name the cheapest source](bugs/cheapest-source.md)
+- [idle-server-leases: a few viewers shut others out by holding server leases](bugs/idle-server-leases.md)
 - [K4: damage in the last batch of a log passes for a torn write](bugs/K4.md)
 - [K6: two peer ids on one endpoint in different shards can each lease its full slots](bugs/K6.md)
+- [reused-key-id: `keys add` gives a removed key's id to a key that processes confuse with it](bugs/reused-key-id.md)
