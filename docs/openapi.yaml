@@ -250,7 +250,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     post:
       summary: Return records that a restore has lost. Returns the rejected ids.
-      description: A deletion is also rejected if its title has been published again since. The title then has a higher version. A record whose id names another title is rejected, and adopted under a new id unless its name is in use too.
+      description: A deletion is also rejected if its title has been published again since. The title then has a higher version. A record whose id names another title is rejected, and usually adopted under a new id if its name is free. A new id that another cluster has assigned is rejected.
       x-access: account
       requestBody:
         required: true

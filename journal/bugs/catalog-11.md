@@ -8,4 +8,4 @@ Found by a model that tried to break the fix of [writes-11](writes-11.md). The s
 
 **Fix.** No copy starts before a scan has completed, nor for a file that blocks one.
 
-**Test.** `ContentDirectoryTest.fileThatBlocksAScanEndsOnlyItsOwnReport` checks that such a file does not count as scanned.
+**Test.** `ContentDirectoryTest.fileThatBlocksAScanEndsOnlyItsOwnReport` checks that such a file does not count as scanned, and `TitleSynchronizerTest.noCopyStartsForAFileThatIsNotScanned` that no copy starts for it. Each fails without its part.

@@ -15,6 +15,6 @@ Found by a model that tried to break the fix of [records-1](records-1.md), for 2
 
 **Measured.** A new model draws 3 to 7 writes through both releases, a backup among them, and two followers of different ages. It got 89 of 30,000 names wrong before the fix, and none of 50,000 after it.
 
-**Open siblings.** The model also found [retained-4](retained-4.md).
+**Siblings.** The model also found [retained-4](retained-4.md).
 
 **Tests.** In `MixedReleaseRestoreTest`, `undoAfterTheBackupOutlastsReplacementsThroughBothReleases` and `untimedDecisionOutlastsLaterPublications` fail without the fix. `writesAfterTheBackupAreReturned` is the model.

@@ -13,7 +13,9 @@ Found by the model of [retained-1](retained-1.md), and by reading. The backup is
 
 **Failed attempts.** Each left 1 or 2 of 10,000 names wrong: bounding only withdrawn and deleted names, and also raising the version of a title whose history has an estimated time.
 
-**Measured.** With only old followers, the model had 34 to 43 differences in 2,000 names before. It has none in 40,000 now, for followers of either release. It was not run on real processes.
+**Measured.** With only old followers, the model had 34 to 43 differences in 2,000 names before. It has none in 40,000 now, for followers of either release.
+
+**Siblings.** [mixed-1](mixed-1.md) and [mixed-2](mixed-2.md), which a tester found on real processes.
 
 **Cost.** One key for each restored name. A title that a still earlier loss hid from the backup, and whose follower was down through both, counts as later than the backup if its id is beyond that block, or if that loss was a rollback or a start on empty trackers. Both orders give the same backup and records.
 

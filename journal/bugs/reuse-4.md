@@ -1,13 +1,15 @@
 # reuse-4: a second loss without a restore drops the title that kept a reused id
 
-Status: open
+Status: fixed
 
 Found by a model that tried to break the renumbering of [K7](K7.md). The title was missing 40 s after another start on empty trackers, although its follower ran.
 
-**Cause.** A follower withholds an id that has named two titles until a restore, since returning the wrong one makes that fail ([restore-2](restore-2.md)). It keeps the record and the file.
+**Cause.** A follower withheld an id that has named two titles until a restore, since returning the wrong one makes that fail ([restore-2](restore-2.md)).
 
-**Considered, not built.** Returning the id once the other title has been renumbered would again block the restore that the first collision calls for. The restore would also have to accept a title that has a new id.
+**Fix.** It waits at most 5 minutes for a restore to start (`RestoreTimer`), and then returns the later title.
 
-**What to do.** Restore a backup, or publish the title again.
+**Rejected.** Returning it at once needs a restore that accepts other content under an id, for which the API promises 409. Returning it under a new id would stop its viewers also if the restored backup has it.
 
-**Test.** `ReturnedRecordsTest.titleThatKeptAReusedIdReturnsAfterASecondLoss` is an expected failure.
+**Cost.** The title is still missing for those 5 minutes. After them, a backup from before the collision is refused with 409, and needs new empty trackers.
+
+**Test.** `ReturnedRecordsTest.titleThatKeptAReusedIdReturnsAfterASecondLoss` fails without the timeout. As an expected failure, it had asserted a return at once; it now asserts none before 300 s, and one at 300 s.

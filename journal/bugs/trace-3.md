@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** It is 503 if the request would be valid with all active members. Two siblings: `node recover` also answered 400 if a node did not answer, and now answers 503.
 
-**Test.** `ShardAdditionTest.refusalBecauseOfUnreachableNodeLetsAnotherTrackerTry` fails without the fix. The reproduction passes. The siblings' messages are tested, but not their status.
+**Test.** `ShardAdditionTest.refusalBecauseOfUnreachableNodeLetsAnotherTrackerTry` fails without the fix. The reproduction passes. `ControlFailureTest.catalogueSurvivesCrashesAndForcedRecovery` and `MembershipFaultTest.recoveryNeedsEveryCopyThatIsNotLostAndRaisesMapVersion` check the siblings, and fail with 400.

@@ -193,6 +193,8 @@ class MixedReleaseRestoreTest {
       if (isOlderBackupFirst) {
         olderBackup.restoreInto(target.store, target.createGuard(), true);
         returnRecords(target, returned);
+        // The follower adopts the catalogue's versions.
+        returned = target.catalogue.readChanges(0, signer, "", "").records();
       } else {
         backup.restoreInto(target.store, target.createGuard(), true);
         backup = target.createBackup();
