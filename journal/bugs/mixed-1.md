@@ -8,6 +8,6 @@ Found by a model that tried to break the fix of [retained-4](retained-4.md). An 
 
 **Fix.** A name keeps the bounds of all restores, and a version that one of them gave counts as untimed.
 
-**Limit.** If the trackers are emptied between the two restores, the first bound is lost, and the title is withdrawn if no follower has its history or its version 0.
+**Limit.** If the trackers are emptied between the two restores, the first bound is lost: see [retained-5](retained-5.md).
 
 **Test.** `MixedReleaseRestoreTest.untimedPublicationOutlastsASecondRestore` fails without the fix. The reproduction passes.

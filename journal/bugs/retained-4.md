@@ -17,6 +17,6 @@ Found by the model of [retained-1](retained-1.md), and by reading. The backup is
 
 **Siblings.** [mixed-1](mixed-1.md) and [mixed-2](mixed-2.md), which a tester found on real processes.
 
-**Cost.** One key for each restored name. A title that a still earlier loss hid from the backup, and whose follower was down through both, counts as later than the backup if its id is beyond that block, or if that loss was a rollback or a start on empty trackers. Both orders give the same backup and records.
+**Cost.** One key for each restored name. After two losses, a title from before the backup can now count as later: see [retained-5](retained-5.md).
 
 **Tests.** In `MixedReleaseRestoreTest`, `earlierFollowerReturnsAnUntimedPublicationAfterATimedDeletion`, `undoOutlastsAnUntimedReplacementAndExpiry` and two new cases of `writesAfterTheBackupAreReturned` fail without the fix. `untimedTitleOfAnEarlierLossPrecedesTheNextBackup` fails if the block is not excluded.

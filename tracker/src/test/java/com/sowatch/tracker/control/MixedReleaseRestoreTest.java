@@ -14,6 +14,7 @@ import com.sowatch.admin.TitleRegistration;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -202,6 +203,31 @@ class MixedReleaseRestoreTest {
       }
       backup.restoreInto(target.store, target.createGuard(), true);
       returnRecords(target, returned);
+
+      assertThat(describeNames(target)).isEqualTo(describeNames(node));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("retained-5")
+  void untimedPublicationOutlastsAnAbandonedRestoreOfAnOlderBackup(@TempDir Path directory)
+      throws Exception {
+    try (var lost = new MockControlGroup(directory);
+        var abandoned = new MockControlGroup(directory);
+        var restored = new MockControlGroup(directory)) {
+      MockControlGroup.Node node = lost.addNode();
+      var untimedWrites = new UntimedWrites(node.store);
+      runOperations(node, untimedWrites, "film", "p", 0);
+      MockControlGroup.Node first = abandoned.addNode();
+      node.createBackup().restoreInto(first.store, first.createGuard(), true);
+      runOperations(node, untimedWrites, "film", "d", 1);
+      MockControlGroup.Node target = restored.addNode();
+      node.createBackup().restoreInto(target.store, target.createGuard(), true);
+      runOperations(node, untimedWrites, "film", "P", 2);
+
+      returnRecords(
+          first, followerRecords.values().stream().map(SignedTitleRecord::withoutHistory).toList());
+      returnRecords(target, first.catalogue.readChanges(0, signer, "", "").records());
 
       assertThat(describeNames(target)).isEqualTo(describeNames(node));
     }
