@@ -26,7 +26,7 @@ Found by a model running real transfers ([bytes-mode.md](../bytes-mode.md)): 0.6
 
 **A later cause: the server's send buffer** ([playback-7](playback-7.md)). On idle servers 400 ms away, without loss, four viewers' first pieces took 4.7 to 4.9 s, and 6 pieces were late. With that fix they took 3.5 to 3.6 s, and none was late (one run each; the table was not measured again). At 600 ms a first piece still takes about 5 s.
 
-**Fixed: without trackers, a reader waited for every fourth piece.** A server was asked directly only at a piece's turn. Once a list is overdue and the server is over 200 ms away, a reader's turns now come 4 s earlier. In 100 s, readers without a buffer at 300, 450, 600 and 800 ms waited 0.8, 2.4, 3.8 and 5.8 s after their third piece before, and 0.1 s each afterwards (one run). A seek then wastes one more piece.
+**Fixed for pieces of at least 2 s ([pace-4](pace-4.md)): without trackers, a reader waited for every fourth piece.** A server was asked directly only at a piece's turn. Once a list is overdue and the server is over 200 ms away, a reader's turns now come 4 s earlier. In 100 s, readers without a buffer at 300, 450, 600 and 800 ms waited 0.8, 2.4, 3.8 and 5.8 s after their third piece before, and 0.1 s each afterwards (one run). A seek then wastes one more piece.
 
 **Open: round trips of seconds.** On real processes, the first 2 MB took 9 s at a round trip of 1 s, and 65 s at 3 s. At 5 s only 114 kB arrived in 180 s, and the server also dropped a plain HTTPS client. So raising the viewer's 5.6 s for a connection would not make such a path usable, and it was left. The server's timeouts (4 s without progress, 20 s idle, 30 s for a direct upload) would have to grow too, and they keep stalled clients from holding its slots.
 

@@ -31,6 +31,9 @@ final class ReaderQueue extends JobQueue {
 
   private static final int SHORT_LEAD_MS = 2 * LeaseWindow.FRAME_MS;
 
+  /** Shorter pieces need more slots on a long path, and earlier turns mislead their probe. */
+  private static final int MIN_ADVANCED_PIECE_DURATION_MS = 2_000;
+
   private static final int MAX_SUSPENDED_JOB_COUNT = 8;
 
   /** An awaited piece queues this long behind others before it gets a slot of its own. */
@@ -330,7 +333,10 @@ final class ReaderQueue extends JobQueue {
     // One piece more than the slots keeps them busy when transfers end out of order.
     int starvedEndPiece = stream.countRecentWaits(nowMs) > 0 ? stream.piece + slotCount + 2 : 0;
     // A server is asked directly only at a piece's turn, and a long path needs the time before it.
-    int advanceMs = isDirectPathLong ? Timing.PIECE_DEADLINE_MS : 0;
+    int advanceMs =
+        isDirectPathLong && stream.track.pieceDurationMs() >= MIN_ADVANCED_PIECE_DURATION_MS
+            ? Timing.PIECE_DEADLINE_MS
+            : 0;
     int jobCount = 0;
     long nextMs = Long.MAX_VALUE;
     int piece = findMissingPiece(stream.piece + 1);

@@ -32,6 +32,19 @@ class TrackerOutageTest extends ClusterFixture {
   }
 
   @Test
+  void shortPiecesOfADistantServerAreNotRequestedEarly() {
+    var title = new Title(1, 250_000_000, 250_000, 1_000);
+    cluster.shards.forEach(shard -> shard.isReachable = false);
+    server.roundTripMs = 300;
+    openTitle(title);
+    var reader = new TestReader(viewer, title, 0, 2_000, _ -> 250_000);
+
+    cluster.runFor(60_000);
+
+    assertThat(viewer.startedTransfers.getLast().getPiece() - reader.getSecond()).isLessThan(3);
+  }
+
+  @Test
   void readerOfADistantServerReturnsToPeersAfterTheOutage() {
     TestViewer peer = cluster.addSeeder(TITLE, 2);
     readFromDistantServer(600);
