@@ -125,6 +125,18 @@ class TransportTest {
   }
 
   @Test
+  void anotherClusterIsNoSecondFounding() throws IOException {
+    Messenger client = startNode("test", 1, 'a');
+    startNode("test2", 2, 'a');
+    hosts.getFirst().setFoundingId("first");
+    hosts.getLast().setFoundingId("second");
+
+    assertFails(
+        client.sendRequest(2, "echo", REQUEST, TIMEOUT), "found protocol 1, cluster test2");
+    assertThat(hosts.getLast().findConflictingNodeId()).isNull();
+  }
+
+  @Test
   void healthyConnectionEndsOnlyAfterLastingChangeOfAddress() throws Exception {
     Messenger client = startNode("test", 1, 'a');
     startNode("test", 2, 'a');

@@ -36,6 +36,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     this.guard = guard;
   }
 
+  /** Returns the text that the peer's hello must have. */
+  abstract String getGreeting();
+
   /** Called on the event loop for each frame other than a keepalive. */
   abstract void handleFrame(Channel channel, Frame frame);
 
@@ -87,7 +90,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       closeChannel(context.channel(), "the connection's cluster secret was removed");
     } else if (frame.kind() == Frame.Kind.KEEPALIVE) {
       peerFoundingId = frame.text().isEmpty() ? peerFoundingId : frame.text();
-    } else if (guard.isCompatible(peerFoundingId)) {
+    } else if (guard.isCompatible(peerFoundingId) || frame.greetsOtherCluster(getGreeting())) {
+      // Another cluster is no second founding, and handleFrame refuses its greeting.
       handleFrame(context.channel(), frame);
     } else {
       if (frame.kind() == Frame.Kind.HELLO && this instanceof InboundConnection) {

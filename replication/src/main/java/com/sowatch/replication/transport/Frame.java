@@ -41,6 +41,12 @@ record Frame(Kind kind, long id, String text, byte[] payload) {
     return "protocol 1, cluster " + clusterId + ", node " + nodeId;
   }
 
+  /** Returns whether this is a hello that differs from {@code greeting} before the node id. */
+  boolean greetsOtherCluster(String greeting) {
+    return kind == Kind.HELLO
+        && !text.startsWith(greeting.substring(0, greeting.lastIndexOf(' ') + 1));
+  }
+
   static LengthFieldBasedFrameDecoder createSplitter() {
     return new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, 4, 0, 4);
   }

@@ -44,6 +44,11 @@ final class InboundConnection extends Connection {
   }
 
   @Override
+  String getGreeting() {
+    return greeting;
+  }
+
+  @Override
   void handleFrame(Channel channel, Frame frame) {
     if (frame.kind() == Frame.Kind.HELLO) {
       if (frame.text().equals(greeting)) {

@@ -103,6 +103,11 @@ final class OutboundConnection extends Connection {
   }
 
   @Override
+  String getGreeting() {
+    return greeting;
+  }
+
+  @Override
   void handleFrame(Channel channel, Frame frame) {
     if (frame.kind() == Frame.Kind.HELLO) {
       wasEstablished = frame.text().equals(greeting);
