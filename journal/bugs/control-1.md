@@ -47,24 +47,36 @@ Viewers were safe, since they send the highest version that they have seen, but 
 Reads of maps wait for it, and `/v1/maps/version` answers 503. Polled every 20 ms, all three founders then went from 3 to the merged version. `status` and the metrics still show what each node has loaded.
 If no tracker merges the maps within 2 minutes, their copies count as lost, and the first cluster's map is served.
 
+That wait stays: the first cluster's map would lack an acknowledged push and lower the version. With the founders killed in mid-merge, the version got 503 for 120 s while shards went on ranking.
+Their map was merged 6 s after they returned.
+
+**Fixed: shared title ids.** The second founding's title gets a new id, as a returned one does in [K7](K7.md), and servers rename its file. A follower that returns it meanwhile leads to the same id.
+For 400 random histories, the merged names and states equalled those with disjoint ids. My first version left a name on an id without a file, if the second founding had itself renumbered the title; only the run with real servers showed that.
+
+**Fixed: splits, nodes and shards.** I had assumed that they must be replayed after the rejoin. They are only intentions in the layout, so they commit in the merge's last transaction (`LayoutMerger`).
+A tracker that joined only the second founding becomes a member, and is then told to rejoin. So the second's members need no longer be a subset: it suffices that most of its control group are the first's members, and not the reverse.
+A tester found three gaps: [fork-2](fork-2.md), [fork-4](fork-4.md) and [fork-5](fork-5.md).
+
 **Open.** The clusters stay apart, and the repair by hand discards the second's writes, in these cases:
 
 | Case | Is a fix possible? |
 |---|---|
 | The first cluster has no control quorum | No: a survivor and a removed tracker with its old disk have the same table ([merge-2](merge-2.md)). Only the operator knows which cluster to keep |
-| Both used one title id | Not with both acknowledged ids, since an id names one title. A new id for one title would keep its content, but break its passes and caches; that was not built |
 | Each published other content under one name, and they have no title of it in common | No: a name gives one title, and neither client asked to replace the other's |
 | The second was restored or recovered | No: that is also what a restored cluster looks like beside leftovers, and it must not yield to them |
-| The second accepted a split, or a change of nodes or shards | Yes, but it was not tried. They would have to be replayed after the rejoin, durably and against concurrent changes. The last step that ran after the rejoin caused three bugs, and merging without them would lose them silently |
+| Most of the second's control group is on trackers that the first does not know or has removed | Not from the layouts: each cluster can then have a member in the other, and would seal it |
 
 Founders without zones start at id 0, as programs written for both releases expect, so ids collide unless a server, an account service or a content directory reports the used ones first.
-With zones and n titles in both together, the probability is about n / 524,288.
+With zones and n titles in both together, the probability is about n / 524,288. One id cannot name both titles, so one acknowledged id changes.
 
 Leftover trackers with a quorum accept writes until they reach a restored cluster. No fix is possible: until then they see only a partition, in which they must accept writes.
 Likewise, only the wall clocks can order two writes that no message connects.
 
 **Cost.** A cluster founded with zones leaves up to half of its 1,048,576 title ids unused. A leftover tracker from before a restore stops the restored cluster's writes until 10 s after it is stopped.
-Clock skew can reverse two writes to one subject. A map source is one subject, so a later patch on one side discards a push on the other.
+Clock skew can reverse two writes to one subject. A map source is one subject, so a later patch on one side discards a push on the other. A renumbered title's viewers must open it again.
+A merged split has at most as many partitions as the first cluster had shards, and all splits are divided anew. A tracker that the second founding added and removed again stops writes while it runs.
 
-**Tests.** `TransportTest.establishedConnectionEndsOnceFoundingIdsDiffer` fails if ids are not compared. `SecondFoundingTest` has the order of writes and the refusals. On real trackers, `MembershipFaultTest` has the merge,
+**Tests.** `TransportTest.establishedConnectionEndsOnceFoundingIdsDiffer` fails if ids are not compared. `SecondFoundingTest` has the order of writes and the refusals, and the expected failure `mergeKeepsTitleIdOfFoundersWithoutZones`.
+`FoundingIdCollisionTest` and `LayoutMergerTest` replace its tests that shared ids and changes of the layout are refused. On real trackers, `MembershipFaultTest` has the merge, also of a layout,
 the refusal, and the expected failure `foundingsWithoutZonesOrQuorumKeepBothTitles`. Its `mapRequestsWaitForTheMergeOfTheMaps` fails without the minimum version.
+Shared ids with servers and viewers, a joined tracker that leads, and a kill in mid-merge passed once each in a script, and have no test on real processes.

@@ -10,6 +10,6 @@ Found by a model testing operations under load. Doubling three shards, which wer
 
 **Rejected.** Shares in proportion to the replicas' records would let one flooded shard take the others' room.
 
-**Cost.** Meanwhile the shares add up to as much as twice the heap, so a flood of ids into every shard is bounded less tightly. A tracker that restarts in those last 400 s uses the smaller shares at once.
+**Cost.** Meanwhile the shares add up to as much as twice the heap, or [more](repeated-growth.md), so a flood of ids into every shard is bounded less tightly. A tracker that restarts in those last 400 s uses the smaller shares at once.
 
 **Test.** `HeapDividerTest`. It tests the class that the fix added; only the reproduction covers its use by the tracker.

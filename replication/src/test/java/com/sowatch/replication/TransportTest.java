@@ -131,8 +131,7 @@ class TransportTest {
     hosts.getFirst().setFoundingId("first");
     hosts.getLast().setFoundingId("second");
 
-    assertFails(
-        client.sendRequest(2, "echo", REQUEST, TIMEOUT), "found protocol 1, cluster test2");
+    assertFails(client.sendRequest(2, "echo", REQUEST, TIMEOUT), "found protocol 1, cluster test2");
     assertThat(hosts.getLast().findConflictingNodeId()).isNull();
   }
 

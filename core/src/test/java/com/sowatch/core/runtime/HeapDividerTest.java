@@ -6,9 +6,11 @@ import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HeapDividerTest {
@@ -28,6 +30,20 @@ class HeapDividerTest {
     divider.recordRouting(new RoutingTable(createDirectory(6), Map.of()), 2_300_000);
     assertShares(200, 100, 2_000_000 + Timing.HOLDINGS_RETENTION_MS);
     assertShares(100, 100, 2_400_000);
+  }
+
+  @Test
+  @ExpectedFailure("repeated-growth")
+  void sharesFitTheHeapAfterRepeatedGrowth() {
+    divider.recordRouting(new RoutingTable(createDirectory(3), Map.of(), null, 12), 0);
+    divider.recordRouting(new RoutingTable(createDirectory(12), Map.of(), null, 48), 200_000);
+    divider.setHeap(4_800, 48);
+
+    assertThat(
+            IntStream.range(0, 48)
+                .mapToLong(shardId -> divider.computeCapacity(shardId, 200_000).heapBytes())
+                .sum())
+        .isLessThanOrEqualTo(4_800);
   }
 
   private void assertShares(long earlierBytes, long addedBytes, long nowMs) {
