@@ -132,8 +132,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
-- [reuse-2: a replaced title with a reused id stays outside the catalogue](bugs/reuse-2.md)
-- [reuse-4: a second loss without a restore drops the title that kept a reused id](bugs/reuse-4.md)
+- [repeated-growth: the shards' shares exceed the heap after `shard grow`](bugs/repeated-growth.md)
+- [retained-5: two losses misorder an old tracker's publication](bugs/retained-5.md)
 - [splits-3: an upgrade changes a stored version's costs under the same tag](bugs/splits-3.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
@@ -268,7 +268,9 @@ One file for each design decision: the problem, every option with its numbers, a
 - [field-8: a server copies from another ISP beside an idle server in its own PID](bugs/field-8.md)
 - [final-1: two publications after a restore erase a returned withdrawal](bugs/final-1.md)
 - [final-2: a returned withdrawal misses an intermediate title](bugs/final-2.md)
+- [fork-1: a merge gives a title an id under which its servers have no file](bugs/fork-1.md)
 - [fork-2: a merge and the first cluster's `shard grow` wait for each other](bugs/fork-2.md)
+- [fork-3: a deletion before a merge leaves a renumbered title's other id](bugs/fork-3.md)
 - [fork-4: the removal of an emptied founder keeps two foundings apart](bugs/fork-4.md)
 - [fork-5: a merge leaves a pinned split on a replaced id](bugs/fork-5.md)
 - [founding-1: a second founding's maps replace the first's](bugs/founding-1.md)
@@ -291,6 +293,12 @@ One file for each design decision: the problem, every option with its numbers, a
 - [history-7: `publish --replace` after a restore erased a withdrawal that was returned later](bugs/history-7.md)
 - [history-9: after a restore, a replaced title is never deleted](bugs/history-9.md)
 - [hung-successor: one hung file keeps all replaced titles of a server from expiring](bugs/hung-successor.md)
+- [ids-1: a server's visit to a second cluster stops production's title](bugs/ids-1.md)
+- [ids-2: the restore after a reused id brings back older content](bugs/ids-2.md)
+- [ids-3: a second reuse of ids loses a withdrawal and the files](bugs/ids-3.md)
+- [ids-5: a hung file of a renumbered title stops a server's copies and deletions](bugs/ids-5.md)
+- [ids-6: one unreadable file leaves other renumbered titles without a server](bugs/ids-6.md)
+- [ids-7: a deletion leaves a renumbered title's original file](bugs/ids-7.md)
 - [ids-8: an MPD in `dash/` beside a lone media playlist was not published](bugs/ids-8.md)
 - [impossible-titles: an impossible title name or id looks like a tracker outage](bugs/impossible-titles.md)
 - [K1: a removal and an emptied disk lose an acknowledged map](bugs/K1.md)
@@ -369,6 +377,9 @@ One file for each design decision: the problem, every option with its numbers, a
 - [merge-2: a removed tracker takes over a new cluster](bugs/merge-2.md)
 - [merge-3: a registration aborts an interrupted merge](bugs/merge-3.md)
 - [merge-4: a patch during a merge discards the second founding's map](bugs/merge-4.md)
+- [mixed-1: a newer backup's restore withdraws an old tracker's later title](bugs/mixed-1.md)
+- [mixed-2: a restored cluster's backup forgets the order of an old tracker's title](bugs/mixed-2.md)
+- [mixed-3: a viewer of a reused id ignores the withdrawal of its republished name](bugs/mixed-3.md)
 - [mixed-4: two more renewals locked a service out of its secret](bugs/mixed-4.md)
 - [moves-1: a link slower than the ping timeout blocks `node drain`](bugs/moves-1.md)
 - [moves-2: reads during a merge lack the second founding's writes](bugs/moves-2.md)
@@ -386,6 +397,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [operator-5: concurrent map patches were refused](bugs/operator-5.md)
 - [ops-1: `policy traversal` and `policy copy-budget` refused `--undo`](bugs/ops-1.md)
 - [ops-2: a running server never found trackers that were restored at other admin URLs](bugs/ops-2.md)
+- [other-cluster-leftovers: leftover trackers stop a new cluster that has another `cluster_id`](bugs/other-cluster-leftovers.md)
 - [outage-1: a stale account service kept viewers from a current one](bugs/outage-1.md)
 - [outage-2: a stale account service refused a title whose withdrawal was undone](bugs/outage-2.md)
 - [outage-3: a dead pooled connection blocked descriptors for 20 s](bugs/outage-3.md)
@@ -394,11 +406,13 @@ One file for each design decision: the problem, every option with its numbers, a
 - [outage-6: descriptors lost live servers while the trackers received no datagrams](bugs/outage-6.md)
 - [pace-1: small pieces were paced above a slow downlink's rate](bugs/pace-1.md)
 - [pace-2: slow start on a long path counted as starvation](bugs/pace-2.md)
+- [pace-4: without trackers, readers of small pieces stayed on one slot](bugs/pace-4.md)
 - [paths-2: on a downlink below the bitrate, comparisons discarded healthy peers](bugs/paths-2.md)
 - [paths-3: a longer route with jitter stopped uploads without a bound](bugs/paths-3.md)
 - [paths-4: a viewer floods its tracker when the only server is dead](bugs/paths-4.md)
 - [paused-download: the simulator never finished a download that completed during a pause](bugs/paused-download.md)
 - [paused-first-byte: after a pause, a viewer waited as long for a dead server](bugs/paused-first-byte.md)
+- [paused-returns: paused followers block the others' returned records](bugs/paused-returns.md)
 - [peers-1: a server that polls only a stale tracker serves a withdrawn title](bugs/peers-1.md)
 - [peers-2: a restart forgets a withdrawal that a server learned without the catalogue](bugs/peers-2.md)
 - [peers-3: a server with a rejected credential misses an undo](bugs/peers-3.md)
@@ -406,6 +420,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [peers-5: a tracker that missed an undo ends the playback of an available title](bugs/peers-5.md)
 - [peers-6: one accuser banned a peer during an upgrade](bugs/peers-6.md)
 - [pem-trailing-blanks: a listener refuses a certificate whose lines end in spaces](bugs/pem-trailing-blanks.md)
+- [periodic-task: an exception stops `WakeRelay` or `LeaderClockReader` for good](bugs/periodic-task.md)
 - [periodic-task-exception: one exception stopped `WakeRelay` or `LeaderClockReader` for good](bugs/periodic-task-exception.md)
 - [playback-1: after a change of title, a read returned the previous title's bytes](bugs/playback-1.md)
 - [playback-2: one seek disabled server comparisons](bugs/playback-2.md)
@@ -420,6 +435,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [player-4: a source kept reporting its former private address](bugs/player-4.md)
 - [player-6: a nearly full disk stopped prefetching](bugs/player-6.md)
 - [player-7: QUIC's stream limit made a viewer accuse a healthy peer](bugs/player-7.md)
+- [probe-2: a renewal failed for a group that gave no access](bugs/probe-2.md)
 - [quorum-1: a forced recovery keeps lost trackers as members](bugs/quorum-1.md)
 - [quorum-2: a slow link blocks `node drain`](bugs/quorum-2.md)
 - [quorum-3: a disk that stalls at every write is never rebuilt](bugs/quorum-3.md)
@@ -450,13 +466,16 @@ One file for each design decision: the problem, every option with its numbers, a
 - [restore-9: `restore` refused a table that was copied during an append](bugs/restore-9.md)
 - [restore-disk: a restore does not leave a tracker whose disk has failed](bugs/restore-disk.md)
 - [restore-leads: a restore skipped its confirmation, and forgot pinned splits](bugs/restore-leads.md)
+- [restore-staged-map: `restore` ignores a committed map that is still staged](bugs/restore-staged-map.md)
 - [restore-staging: `restore` deletes a backup in `data_directory/restore`](bugs/restore-staging.md)
 - [retained-1: a restore loses an undo if both releases then replaced the title](bugs/retained-1.md)
 - [retained-2: a server with a hung disk does not exit on SIGTERM](bugs/retained-2.md)
 - [retained-3: small pieces stalled if no tracker had ever answered](bugs/retained-3.md)
 - [retained-4: a restore misorders an old tracker's write that no history has](bugs/retained-4.md)
 - [reuse-1: a 429 to a repeated account request failed the original](bugs/reuse-1.md)
+- [reuse-2: a replaced title with a reused id stays outside the catalogue](bugs/reuse-2.md)
 - [reuse-3: a viewer of a renumbered title's original id ignores its withdrawal](bugs/reuse-3.md)
+- [reuse-4: a second loss without a restore drops the title that kept a reused id](bugs/reuse-4.md)
 - [reuse-5: servers revoke each other's copies if file times lag their clocks](bugs/reuse-5.md)
 - [reused-inode: recreating the directory of a credential changes the TLS key at the next start](bugs/reused-inode.md)
 - [runbook-1: a restore revives a replaced title, and shortens its retention](bugs/runbook-1.md)
@@ -557,8 +576,12 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Cannot happen
 
-- [cheapest-source: under faults, some lists do not name the cheapest source](bugs/cheapest-source.md)
-- [idle-server-leases: a few viewers shut others out by holding server leases](bugs/idle-server-leases.md)
 - [K4: damage in the last batch of a log passes for a torn write](bugs/K4.md)
 - [K6: two peer ids on one endpoint in different shards can each lease its full slots](bugs/K6.md)
 - [reused-key-id: `keys add` gives a removed key's id to a key that processes confuse with it](bugs/reused-key-id.md)
+- [unserved-replaced-title: `status` wrongly reports a playable title as unserved](bugs/unserved-replaced-title.md)
+
+### Breaks no promise
+
+- [cheapest-source: under faults, some lists do not name the cheapest source](bugs/cheapest-source.md)
+- [idle-server-leases: a few viewers can lease all of a server's slots](bugs/idle-server-leases.md)

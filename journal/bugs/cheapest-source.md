@@ -1,6 +1,6 @@
 # cheapest-source: under faults, some lists do not name the cheapest source
 
-Status: cannot happen
+Status: breaks no promise
 
 A lead from a model testing maps, which saw it in 1% of its lists. Its script was lost, so I wrote another: new viewers join beside two idle servers whose costs are swapped now and then, while the shard's leader is killed or paused 12 times.
 

@@ -1,6 +1,6 @@
-# idle-server-leases: a few viewers shut others out by holding server leases
+# idle-server-leases: a few viewers can lease all of a server's slots
 
-Status: cannot happen
+Status: breaks no promise
 
 A lead from reading: one viewer may hold 32 leases in each shard, also on servers.
 

@@ -8,4 +8,4 @@ Found by a model that tried to break [catalog-12](catalog-12.md). `token --outpu
 
 **Fix.** Every directory of the path counts. If the group can read the file and cannot be kept, the command fails and leaves the file.
 
-**Test.** `KeyRingTest.updatedSecretStaysReadableForOthersBelowAPrivateDirectory` fails without the fix. Only the reproduction covers the group, which needs a second user.
+**Test.** `KeyRingTest.updatedSecretStaysReadableForOthersBelowAPrivateDirectory` fails without the fix. So does one case of `SecretGroupTest`, which needs root.

@@ -71,7 +71,8 @@ public final class SecretFiles {
 
   private static void copyPermissions(Path source, Path target) throws IOException {
     PosixFileAttributes attributes = Files.readAttributes(source, PosixFileAttributes.class);
-    if (attributes.permissions().contains(PosixFilePermission.GROUP_READ)) {
+    if (attributes.permissions().contains(PosixFilePermission.GROUP_READ)
+        && !attributes.permissions().contains(PosixFilePermission.OTHERS_READ)) {
       try {
         Files.setAttribute(target, "posix:group", attributes.group());
       } catch (FileSystemException e) {
