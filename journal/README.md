@@ -421,7 +421,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [peers-6: one accuser banned a peer during an upgrade](bugs/peers-6.md)
 - [pem-trailing-blanks: a listener refuses a certificate whose lines end in spaces](bugs/pem-trailing-blanks.md)
 - [periodic-task: an exception stops `WakeRelay` or `LeaderClockReader` for good](bugs/periodic-task.md)
-- [periodic-task-exception: one exception stopped `WakeRelay` or `LeaderClockReader` for good](bugs/periodic-task-exception.md)
 - [playback-1: after a change of title, a read returned the previous title's bytes](bugs/playback-1.md)
 - [playback-2: one seek disabled server comparisons](bugs/playback-2.md)
 - [playback-3: with a read timeout below 4 s, no stall counted as late](bugs/playback-3.md)
