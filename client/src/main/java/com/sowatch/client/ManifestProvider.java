@@ -34,13 +34,15 @@ final class ManifestProvider {
 
   /** Returns the descriptor's manifest from the cache, or fetches and stores it. */
   Manifest loadManifest(TitleDescriptor descriptor) throws IOException {
-    return loadManifest(() -> descriptor, () -> {});
+    return loadManifest(() -> descriptor, () -> {}, new CompletableFuture<>());
   }
 
-  /** Also asks the servers of the descriptors that {@code grant} gets meanwhile. */
+  /** Starts the renewals of {@code grant}, and also asks the servers of its later descriptors. */
   Manifest loadManifest(TitleGrant grant) throws IOException {
+    var withdrawal = new CompletableFuture<Boolean>();
+    grant.startRenewals(() -> {}, () -> withdrawal.complete(true));
     try {
-      return loadManifest(grant::getDescriptor, grant::requestUrgentRenewal);
+      return loadManifest(grant::getDescriptor, grant::requestUrgentRenewal, withdrawal);
     } catch (IOException e) {
       grant.checkNotWithdrawn();
       throw e;
@@ -48,7 +50,10 @@ final class ManifestProvider {
   }
 
   private Manifest loadManifest(
-      Supplier<TitleDescriptor> descriptorSupplier, Runnable renewalRequester) throws IOException {
+      Supplier<TitleDescriptor> descriptorSupplier,
+      Runnable renewalRequester,
+      CompletableFuture<?> withdrawal)
+      throws IOException {
     TitleDescriptor descriptor = descriptorSupplier.get();
     int titleId = descriptor.title().id();
     Manifest cached = cache.findManifest(titleId);
@@ -60,6 +65,8 @@ final class ManifestProvider {
             eventLoop, downloader::startDownload, descriptorSupplier, renewalRequester);
     CompletableFuture<Manifest> fetch = fetcher.fetchManifest();
     runningFetches.put(fetcher, fetch);
+    var unused =
+        withdrawal.thenRun(() -> fetch.completeExceptionally(new ClosedChannelException()));
     try {
       if (areFetchesAborted) {
         throw new ClosedChannelException();

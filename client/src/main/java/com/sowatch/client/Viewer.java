@@ -190,7 +190,6 @@ public final class Viewer implements AutoCloseable {
 
   /** Starts the renewals of {@code grant}, and closes it after a failure. */
   private Manifest loadManifest(TitleGrant grant) throws IOException {
-    grant.startThread();
     try {
       Manifest manifest = session.getManifests().loadManifest(grant);
       grant.checkNotWithdrawn();

@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.client.storage.StateDirectory;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.wire.TrackerCodec;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +31,24 @@ import org.junit.jupiter.api.Timeout;
 /** The account client blocks and ignores interrupts, as one on {@link java.net.Socket} does. */
 @Timeout(60)
 class ViewerCloseTest extends ViewerFixture {
+  @Test
+  void withdrawalEndsTheDownloadOfAManifest() throws Exception {
+    HttpServer server = MockServers.createServer();
+    resources.<AutoCloseable>push(() -> server.stop(0));
+    server.createContext("/", exchange -> isWithdrawn = true);
+    server.start();
+    servers.add(
+        new ServerAddress(
+            0, Endpoint.fromSocketAddress(server.getAddress()), MockServers.FINGERPRINT));
+    Viewer viewer = startViewer();
+    long startNs = System.nanoTime();
+
+    assertThatThrownBy(() -> viewer.openTitle("title")).isInstanceOf(TitleWithdrawnException.class);
+
+    // The download itself would time out after 20 s.
+    assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofSeconds(19));
+  }
+
   @Test
   void replyToThePreviousProcessIsIgnored() throws Exception {
     startServer(Behavior.HONEST);

@@ -45,6 +45,9 @@ class StaleAccountServiceTest {
         awaitResponse(service.getUri(), "withdrawn", 410, true);
         awaitResponse(service.getUri(), "film", 200, true);
         checkUnknownKeyResponses(service.getUri(), true);
+        Credential known =
+            new HttpAccountClient(service.getUri()).fetchCredential(null).credential();
+        awaitResponse("POST", service.getUri().resolve("/v1/credentials"), known, 200, true);
       }
     }
   }

@@ -171,8 +171,8 @@ public final class AccountService implements AutoCloseable {
     Instant now = Instant.now();
     Token previous =
         authenticator.findViewerToken(call.findBearerCredential(), now.minus(RENEWAL_GRACE));
-    if (previous == null && call.findBearerCredential() != null && !catalogue.isCurrent()) {
-      markStale(call); // A current service may have the key, and keep the viewer's id.
+    if (!catalogue.isCurrent()) {
+      markStale(call); // This service may have missed a key rotation.
     }
     long peerId =
         previous != null ? previous.peerId() : random.nextLong(MIN_VIEWER_ID, Long.MAX_VALUE);
@@ -302,7 +302,10 @@ public final class AccountService implements AutoCloseable {
       withdrawalProbe.discardResults();
       return location;
     }
-    TitleRecord.State state = withdrawalProbe.findState(locations.removeOmittedServers(location));
+    // An omitted server is likelier to be gone, or to have missed an undo.
+    TitleLocation named = locations.removeOmittedServers(location);
+    TitleRecord.State state =
+        withdrawalProbe.findState(withdrawalProbe.areSilent(named.servers()) ? location : named);
     if (state == TitleRecord.State.DELETED && titleId == null) {
       throw new HttpError(
           503, "the title is deleted, and the trackers cannot name a successor now");

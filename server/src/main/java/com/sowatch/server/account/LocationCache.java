@@ -38,6 +38,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -244,7 +245,11 @@ final class LocationCache implements AutoCloseable {
       Stream<TitleLocation> locations =
           titles.values().stream()
               .flatMap(byId -> byId.values().stream())
-              .map(cached -> createLocation(cached, Long.MIN_VALUE));
+              // Loading both lists in this order restores which servers are omitted.
+              .flatMap(cached ->
+                  LongStream.of(Long.MAX_VALUE, Long.MIN_VALUE)
+                      .mapToObj(timeMs -> createLocation(cached, timeMs))
+                      .distinct());
       if (!file.writeLocations(savedDirectory, locations)) {
         isChanged.set(true);
       }

@@ -96,6 +96,11 @@ final class WithdrawalProbe implements AutoCloseable {
     return refusal == null ? TitleRecord.State.AVAILABLE : refusal.state();
   }
 
+  /** Returns whether the latest request to each of {@code servers} has failed. */
+  boolean areSilent(List<ServerAddress> servers) {
+    return silentServers.containsAll(servers);
+  }
+
   /** Call it while the catalogue is current. */
   void discardResults() {
     if (!probesByTitleId.isEmpty()) {

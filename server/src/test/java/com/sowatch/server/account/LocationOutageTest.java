@@ -233,6 +233,30 @@ class LocationOutageTest {
   }
 
   @Test
+  void omittedServerStaysOmittedAcrossARestart(@TempDir Path directory) throws Exception {
+    var nowMs = new AtomicLong();
+    var empty = resources.push(new CatalogueFollower(tracker.client, null));
+    Path file = directory.resolve("locations");
+    try (var previous = new LocationCache(tracker.client, empty, nowMs::get, file)) {
+      for (int serverId : List.of(1, 2)) {
+        tracker.serverId = serverId;
+        tracker.serverPort = serverId;
+        previous.fetchLocation(new TitleSelector("film", null), InetAddress.getLoopbackAddress());
+      }
+    }
+    tracker.isDown = true;
+
+    try (var restarted = new LocationCache(tracker.client, empty, nowMs::get, file)) {
+      cache = restarted;
+      nowMs.addAndGet(2_000);
+      TitleLocation location = locateTitle("film", null);
+
+      assertThat(location.servers()).extracting(ServerAddress::serverId).containsExactly(2L, 1L);
+      assertThat(cache.removeOmittedServers(location).servers()).hasSize(1);
+    }
+  }
+
+  @Test
   void storedLocationKeepsServersOfBothFamilies(@TempDir Path directory) throws Exception {
     TitleLocation film = locateTitle("film", null);
     List<ServerAddress> servers =

@@ -1,6 +1,7 @@
 package com.sowatch.source.net;
 
 import com.sowatch.protocol.ServiceRequests;
+import com.sowatch.source.runtime.MonotonicClock;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Proxy;
@@ -39,6 +40,9 @@ public final class MultiAddressClient {
   /** The account service's statuses that do not depend on load. */
   private static final Set<Integer> FINAL_STATUSES = Set.of(200, 401, 404, 410);
 
+  /** The JDK's client closes a connection that has been idle for this long, at the latest. */
+  private static final long MAX_POOLED_MS = 1_200_000;
+
   private static final AtomicInteger UNCACHED_LOOKUP_COUNT = new AtomicInteger();
 
   /** Looks up the addresses of a host name. */
@@ -53,6 +57,12 @@ public final class MultiAddressClient {
   private final Resolver resolver;
   private final Map<String, InetAddress> preferredAddressByAuthority = new ConcurrentHashMap<>();
   private @Nullable DirectedClient directedClient;
+
+  /**
+   * Until then, silence may mean that a pooled connection has died. Without one, or after a slow
+   * response, it more likely means overload, which repetitions would make permanent.
+   */
+  private volatile long repetitionEndMs = Long.MIN_VALUE;
 
   /**
    * Uses {@code httpClient} for a name's first address and behind a proxy, and its TLS settings for
@@ -156,6 +166,7 @@ public final class MultiAddressClient {
     private final List<InetAddress> addresses;
     private final int attemptLimit;
     private final int firstIndex;
+    private final boolean isRepeatable = MonotonicClock.readMs() < repetitionEndMs;
     private final Set<Integer> pendingIndexes = ConcurrentHashMap.newKeySet();
     private int startedCount;
     private int failedCount;
@@ -206,10 +217,18 @@ public final class MultiAddressClient {
     }
 
     private CompletableFuture<HttpResponse<byte[]>> sendToIndex(int index) {
-      return index == 0
-          ? cancelWithResult(
-              httpClient.sendAsync(request, BoundedBody.createHandler(maxResponseBytes)))
-          : sendToAddress(addresses.get(index));
+      long startMs = MonotonicClock.readMs();
+      CompletableFuture<HttpResponse<byte[]>> attempt =
+          index == 0
+              ? cancelWithResult(
+                  httpClient.sendAsync(request, BoundedBody.createHandler(maxResponseBytes)))
+              : sendToAddress(addresses.get(index));
+      return attempt.thenApply(response -> {
+        long nowMs = MonotonicClock.readMs();
+        boolean isPrompt = nowMs - startMs < attemptDelay.toMillis();
+        repetitionEndMs = isPrompt ? nowMs + MAX_POOLED_MS : Long.MIN_VALUE;
+        return response;
+      });
     }
 
     private CompletableFuture<HttpResponse<byte[]>> sendToAddress(InetAddress address) {
@@ -224,7 +243,7 @@ public final class MultiAddressClient {
     /** A pooled connection may have died silently. It is busy, so a repetition gets another. */
     private void repeatRequest() {
       if (!result.isDone()) {
-        for (int index : pendingIndexes) {
+        for (int index : isRepeatable ? pendingIndexes : Set.<Integer>of()) {
           var unused = sendToIndex(index).thenAcceptAsync(this::onRepeatedResponse, EXECUTOR);
         }
         var unused = sendToNewAddresses();

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
@@ -163,6 +164,7 @@ class MultiAddressClientTest {
         exchange.sendResponseHeaders(200, -1);
       }
     });
+    poolConnection();
 
     assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
   }
@@ -239,8 +241,45 @@ class MultiAddressClientTest {
         exchanges.get(0).sendResponseHeaders(200, -1);
       }
     });
+    poolConnection();
 
     assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void slowServiceGetsNoRepetitionsFromANewClient() throws Exception {
+    resolver = host -> new InetAddress[] {firstAddress};
+    startService("localhost", Duration.ofMillis(100));
+    var requestCount = new AtomicInteger();
+    var responder = Executors.newSingleThreadScheduledExecutor();
+    resources.<AutoCloseable>push(responder::shutdownNow);
+    startFirstService(exchange -> {
+      requestCount.incrementAndGet();
+      var unused =
+          responder.schedule(
+              () -> {
+                exchange.sendResponseHeaders(200, -1);
+                return true;
+              },
+              1,
+              TimeUnit.SECONDS);
+    });
+
+    for (int index = 0; index < 3; index++) {
+      awaitResponse(sendRequest(""));
+    }
+
+    assertThat(requestCount).hasValue(3);
+  }
+
+  /** Sends requests until one is answered within 100 ms, which a cold JVM does not manage. */
+  private void poolConnection() throws Exception {
+    URI uri = URI.create("https://localhost:" + port + "/pool");
+    long startNs;
+    do {
+      startNs = System.nanoTime();
+      awaitResponse(client.sendAsync(HttpRequest.newBuilder(uri), "GET", new byte[0]));
+    } while (System.nanoTime() - startNs >= TimeUnit.MILLISECONDS.toNanos(95));
   }
 
   private static HttpHandler createStaleHandler(int status) {
@@ -259,6 +298,7 @@ class MultiAddressClientTest {
     HttpsServer server = HttpsServer.create(new InetSocketAddress(firstAddress, port), 0);
     server.setHttpsConfigurator(service.getHttpsConfigurator());
     server.createContext("/", handler);
+    server.createContext("/pool", exchange -> exchange.sendResponseHeaders(200, -1));
     server.start();
     resources.<AutoCloseable>push(() -> server.stop(0));
   }

@@ -1,0 +1,19 @@
+# repeated-requests: repetitions keep an account service overloaded after a pause
+
+Status: fixed
+
+A lead from reading the fix of [outage-3](outage-3.md), which caused it. A real service with TLS was throttled to about 75 joins a second, got 45 from new SDK clients, and was paused for 8 s.
+
+| Client | After the pause |
+|---|---|
+| ec8b68cd (1 run) | Recovered in 25 s |
+| With repetitions (1 run) | Latency rose until nearly every join timed out, 40 s later |
+| Fixed (2 runs) | Recovered in 25 s |
+
+**Cause.** Once responses took 2 s, each request was repeated on new connections, whose handshakes are most of a join's cost.
+
+**Fix.** A request is repeated only if the client's previous response took less than 2 s and came in the last 20 minutes. Otherwise it has no pooled connection, or the service is slow.
+
+**Cost.** A client's first request, or one after a slow response, waits 20 s if it meets a dead connection or a hung backend. A name with several slow addresses still gets each request at all of them.
+
+**Test.** `MultiAddressClientTest.slowServiceGetsNoRepetitionsFromANewClient` fails without the fix. The two tests of repetitions now pool a connection first, and still fail without repetitions.
