@@ -4,11 +4,11 @@ Status: open
 
 From the journal of [title grants](../title-grants.md), which called it unavoidable: the service cannot tell a partition from a total outage, in which viewers must still play. Viewers that reached only the service kept playing from their caches.
 
-**Fixed where a server knows.** The servers can tell. When its catalogue is over 10 s old, `WithdrawalProbe` asks three servers of a requested title, at most every 5 s, for a piece that cannot exist. That takes no slot, and gets 410 from a server that knows of a withdrawal. The service then answers 410 until the same server says otherwise, or a current tracker answers. Failing closed after a timeout would have ended all playback in an outage.
+**Fixed where a server knows.** The servers can tell. When its catalogue is over 10 s old, `WithdrawalProbe` asks [3 to 32](probe-3.md) servers of a requested title, at most every 5 s, for a piece that cannot exist. That takes no slot, and gets 410 from a server that knows of a withdrawal. The service then answers 410 until the same server says otherwise, or a current tracker answers. Failing closed after a timeout would have ended all playback in an outage.
 
 **Open where none does.** If no server that the service reaches has heard of the withdrawal, it issues passes without a time limit. Everything that it sees is then the same as in an outage without a withdrawal, in which it has promised to issue them, so no fix can keep both promises. Stop such a service. Test: `TitleLifecycleTest.accountServiceThatReachesNobodyWhoKnowsRefusesAWithdrawnTitle`.
 
-A second model checked that argument, and it stands. The other way out is on the writer's side: a withdrawal could fail unless every account service confirms it. Trackers have no list of those services, and one dead service would block every withdrawal. The same holds for a server that reaches only trackers without the withdrawal, except that its passes expire within an hour. Servers that reach only the datagram ports now know of withdrawals whatever the size of the catalogue ([delivery-2](delivery-2.md)).
+Two more models checked that argument, and it stands. It does not cover a title with over 32 servers, or a service that probes so many titles that it asks only three of each: a sample can miss the few that know. The other way out is on the writer's side: a withdrawal could fail unless every account service confirms it. Trackers have no list of those services, and one dead service would block every withdrawal. The same holds for a server that reaches only trackers without the withdrawal, except that its passes expire within an hour. Servers that reach only the datagram ports now know of withdrawals whatever the size of the catalogue ([delivery-2](delivery-2.md)).
 
 The first version of the probe had two faults of its own: [delivery-7](delivery-7.md).
 

@@ -6,6 +6,6 @@ Found by a model that tried to break the fix of [open-4](open-4.md), which cause
 
 **Cause.** Only the servers of the last answer were stored.
 
-**Fix.** A title with omitted servers is stored twice, with and then without them, so loading omits them again. The format is unchanged. The withdrawal probe asks omitted servers once all named ones are silent; no test covers that.
+**Fix.** A title with omitted servers is stored twice, with and then without them, so loading omits them again. The format is unchanged.
 
 **Test.** `LocationOutageTest.omittedServerStaysOmittedAcrossARestart` fails without the fix.

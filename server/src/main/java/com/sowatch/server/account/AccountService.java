@@ -302,10 +302,8 @@ public final class AccountService implements AutoCloseable {
       withdrawalProbe.discardResults();
       return location;
     }
-    // An omitted server is likelier to be gone, or to have missed an undo.
-    TitleLocation named = locations.removeOmittedServers(location);
     TitleRecord.State state =
-        withdrawalProbe.findState(withdrawalProbe.areSilent(named.servers()) ? location : named);
+        withdrawalProbe.findState(location, locations.removeOmittedServers(location).servers());
     if (state == TitleRecord.State.DELETED && titleId == null) {
       throw new HttpError(
           503, "the title is deleted, and the trackers cannot name a successor now");

@@ -2,6 +2,7 @@ package com.sowatch.server.account;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.RateLimiter;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Limits;
@@ -40,6 +41,11 @@ final class WithdrawalProbe implements AutoCloseable {
   private static final int MAX_WAIT_MS = 500;
 
   private static final int SERVER_COUNT = 3;
+
+  /** Perhaps only one server knows, so a probe asks this many while the extra rate allows. */
+  private static final int MAX_SERVER_COUNT = 32;
+
+  private static final int EXTRA_REQUESTS_PER_SECOND = 200;
   private static final int MAX_CONCURRENT_PROBE_COUNT = 256;
 
   /** For this long, all titles prefer the same servers, and so share their connections. */
@@ -63,6 +69,7 @@ final class WithdrawalProbe implements AutoCloseable {
   private final LongSupplier clockMs;
   private final DirectClient client = new DirectClient(TIMEOUT);
   private final Map<Integer, Probe> probesByTitleId = new ConcurrentHashMap<>();
+  private final RateLimiter extraRequests = RateLimiter.create(EXTRA_REQUESTS_PER_SECOND);
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_PROBE_COUNT);
 
   /** A silent server would hold every permit, so one probe at a time asks it. */
@@ -76,15 +83,23 @@ final class WithdrawalProbe implements AutoCloseable {
     this.clockMs = clockMs;
   }
 
-  /** Returns {@code AVAILABLE} unless a server has said otherwise. */
   TitleRecord.State findState(TitleLocation location) throws InterruptedException {
+    return findState(location, location.servers());
+  }
+
+  /**
+   * Returns {@code AVAILABLE} unless a server has said otherwise. Servers outside {@code
+   * namedServers} are likelier to have missed an undo, so they are asked only if those all fail.
+   */
+  TitleRecord.State findState(TitleLocation location, List<ServerAddress> namedServers)
+      throws InterruptedException {
     long nowMs = clockMs.getAsLong();
     Probe probe =
         probesByTitleId.compute(
             location.entry().title().id(),
             (_, old) ->
                 (old == null || nowMs >= old.startMs + INTERVAL_MS) && permits.tryAcquire()
-                    ? startProbe(location, new Probe(nowMs, old))
+                    ? startProbe(location, namedServers, new Probe(nowMs, old))
                     : old);
     if (probe == null) {
       return TitleRecord.State.AVAILABLE;
@@ -94,11 +109,6 @@ final class WithdrawalProbe implements AutoCloseable {
     var _ = probe.completion.await(probe.startMs + waitMs - nowMs, TimeUnit.MILLISECONDS);
     Refusal refusal = probe.refusal.get();
     return refusal == null ? TitleRecord.State.AVAILABLE : refusal.state();
-  }
-
-  /** Returns whether the latest request to each of {@code servers} has failed. */
-  boolean areSilent(List<ServerAddress> servers) {
-    return silentServers.containsAll(servers);
   }
 
   /** Call it while the catalogue is current. */
@@ -113,15 +123,18 @@ final class WithdrawalProbe implements AutoCloseable {
     client.close();
   }
 
-  private Probe startProbe(TitleLocation location, Probe probe) {
+  private Probe startProbe(TitleLocation location, List<ServerAddress> namedServers, Probe probe) {
     Thread.startVirtualThread(() -> {
       try {
         int titleId = location.entry().title().id();
-        CompletableFuture.allOf(
-                selectServers(location, probe).stream()
-                    .map(server -> askServer(server, titleId, probe))
-                    .toArray(CompletableFuture<?>[]::new))
-            .join();
+        if (!silentServers.containsAll(namedServers)) {
+          askServers(namedServers, titleId, probe);
+          if (namedServers.size() == location.servers().size()
+              || !silentServers.containsAll(namedServers)) {
+            return;
+          }
+        }
+        askServers(location.servers(), titleId, probe);
       } finally {
         hasCompletedProbe = true;
         probe.completion.countDown();
@@ -131,11 +144,19 @@ final class WithdrawalProbe implements AutoCloseable {
     return probe;
   }
 
-  private List<ServerAddress> selectServers(TitleLocation location, Probe probe) {
+  private void askServers(List<ServerAddress> servers, int titleId, Probe probe) {
+    CompletableFuture.allOf(
+            selectServers(servers, probe).stream()
+                .map(server -> askServer(server, titleId, probe))
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+  }
+
+  private List<ServerAddress> selectServers(List<ServerAddress> servers, Probe probe) {
     Refusal refusal = probe.refusal.get();
     HashFunction order = Hashing.murmur3_32_fixed((int) (probe.startMs / SELECTION_INTERVAL_MS));
     Map<Boolean, List<ServerAddress>> serversBySilence =
-        (refusal == null ? location.servers() : List.of(refusal.server()))
+        (refusal == null ? servers : List.of(refusal.server()))
             .stream()
                 .filter(server -> server.keyFingerprint() != null)
                 .sorted(
@@ -147,9 +168,12 @@ final class WithdrawalProbe implements AutoCloseable {
         .filter(retriedServers::add)
         .limit(SERVER_COUNT)
         .forEach(selected::add);
-    serversBySilence.getOrDefault(false, List.of()).stream()
-        .limit(SERVER_COUNT)
-        .forEach(selected::add);
+    List<ServerAddress> answering = serversBySilence.getOrDefault(false, List.of());
+    int count = Math.min(answering.size(), MAX_SERVER_COUNT);
+    if (count > SERVER_COUNT && !extraRequests.tryAcquire(count - SERVER_COUNT)) {
+      count = SERVER_COUNT;
+    }
+    selected.addAll(answering.subList(0, count));
     return selected;
   }
 

@@ -44,6 +44,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Probes one real piece server, and one server that never answers. */
 class WithdrawalProbeTest {
@@ -150,6 +152,26 @@ class WithdrawalProbeTest {
       clockMs.addAndGet(10_000);
       await().atMost(Duration.ofSeconds(10)).until(() -> probe.findState(location) == state);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneProbeFindsTheServerThatKnowsAmongMany(boolean isNamed) {
+    ServerAddress live = servers.getFirst();
+    KeyFingerprint otherKey = SourceIdentity.generate().getFingerprint();
+    List<ServerAddress> failing =
+        LongStream.rangeClosed(2, 20)
+            .mapToObj(id -> new ServerAddress(id, live.endpoint(), otherKey))
+            .toList();
+    servers = new ArrayList<>(failing);
+    servers.add(live);
+    state = TitleRecord.State.WITHDRAWN;
+    List<ServerAddress> namedServers = isNamed ? servers : failing.subList(0, 1);
+
+    // The clock stands still, so no second probe starts.
+    await()
+        .atMost(Duration.ofSeconds(10))
+        .until(() -> probe.findState(createLocation(0), namedServers) == state);
   }
 
   @Test

@@ -59,10 +59,13 @@ public final class MultiAddressClient {
   private @Nullable DirectedClient directedClient;
 
   /**
-   * Until then, silence may mean that a pooled connection has died. Without one, or after a slow
-   * response, it more likely means overload, which repetitions would make permanent.
+   * Until then, silence may mean that a pooled connection has died. Otherwise it more likely means
+   * overload, which repetitions would make permanent.
    */
   private volatile long repetitionEndMs = Long.MIN_VALUE;
+
+  /** Postpones repetitions after a slow response, for the same reason. */
+  private volatile long extraDelayMs;
 
   /**
    * Uses {@code httpClient} for a name's first address and behind a proxy, and its TLS settings for
@@ -225,8 +228,8 @@ public final class MultiAddressClient {
               : sendToAddress(addresses.get(index));
       return attempt.thenApply(response -> {
         long nowMs = MonotonicClock.readMs();
-        boolean isPrompt = nowMs - startMs < attemptDelay.toMillis();
-        repetitionEndMs = isPrompt ? nowMs + MAX_POOLED_MS : Long.MIN_VALUE;
+        extraDelayMs = nowMs - startMs < attemptDelay.toMillis() ? 0 : 2 * (nowMs - startMs);
+        repetitionEndMs = nowMs + MAX_POOLED_MS;
         return response;
       });
     }
@@ -243,10 +246,18 @@ public final class MultiAddressClient {
     /** A pooled connection may have died silently. It is busy, so a repetition gets another. */
     private void repeatRequest() {
       if (!result.isDone()) {
-        for (int index : isRepeatable ? pendingIndexes : Set.<Integer>of()) {
-          var unused = sendToIndex(index).thenAcceptAsync(this::onRepeatedResponse, EXECUTOR);
+        if (isRepeatable) {
+          runAfter(Duration.ofMillis(extraDelayMs), this::sendToPendingIndexes);
         }
         var unused = sendToNewAddresses();
+      }
+    }
+
+    private void sendToPendingIndexes() {
+      if (!result.isDone()) {
+        for (int index : pendingIndexes) {
+          var unused = sendToIndex(index).thenAcceptAsync(this::onRepeatedResponse, EXECUTOR);
+        }
       }
     }
 

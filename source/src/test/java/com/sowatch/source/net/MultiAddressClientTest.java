@@ -33,6 +33,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +52,7 @@ class MultiAddressClientTest {
   private MultiAddressClient client;
   private HttpsServer service;
   private int port;
+  private int poolDelayMs;
   private boolean retriesServerErrors = true;
   private MultiAddressClient.Resolver resolver =
       host -> new InetAddress[] {firstAddress, service.getAddress().getAddress()};
@@ -154,8 +156,10 @@ class MultiAddressClientTest {
     assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(expectedStatus);
   }
 
-  @Test
-  void unansweredRequestIsRepeatedOnAnotherConnection() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void unansweredRequestIsRepeatedOnAnotherConnection(int previousResponseMs) throws Exception {
+    poolDelayMs = previousResponseMs;
     resolver = host -> new InetAddress[] {firstAddress};
     startService("localhost", Duration.ofMillis(100));
     var requestCount = new AtomicInteger();
@@ -265,21 +269,16 @@ class MultiAddressClientTest {
               TimeUnit.SECONDS);
     });
 
-    for (int index = 0; index < 3; index++) {
+    for (int index = 0; index < 2; index++) {
       awaitResponse(sendRequest(""));
     }
 
-    assertThat(requestCount).hasValue(3);
+    assertThat(requestCount).hasValue(2);
   }
 
-  /** Sends requests until one is answered within 100 ms, which a cold JVM does not manage. */
   private void poolConnection() throws Exception {
     URI uri = URI.create("https://localhost:" + port + "/pool");
-    long startNs;
-    do {
-      startNs = System.nanoTime();
-      awaitResponse(client.sendAsync(HttpRequest.newBuilder(uri), "GET", new byte[0]));
-    } while (System.nanoTime() - startNs >= TimeUnit.MILLISECONDS.toNanos(95));
+    awaitResponse(client.sendAsync(HttpRequest.newBuilder(uri), "GET", new byte[0]));
   }
 
   private static HttpHandler createStaleHandler(int status) {
@@ -298,7 +297,12 @@ class MultiAddressClientTest {
     HttpsServer server = HttpsServer.create(new InetSocketAddress(firstAddress, port), 0);
     server.setHttpsConfigurator(service.getHttpsConfigurator());
     server.createContext("/", handler);
-    server.createContext("/pool", exchange -> exchange.sendResponseHeaders(200, -1));
+    server.createContext(
+        "/pool",
+        exchange -> {
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(poolDelayMs));
+          exchange.sendResponseHeaders(200, -1);
+        });
     server.start();
     resources.<AutoCloseable>push(() -> server.stop(0));
   }
