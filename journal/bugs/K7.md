@@ -19,7 +19,7 @@ Testers found nine more faults around the renumbering: [reuse-3](reuse-3.md), [r
 
 **Why the reuse itself stays.** Empty trackers that no follower reaches have the same disks, configuration and requests as at a first start. Without zones, that start must assign id 0, which programs written for both releases expect. With zones, the first id is random ([control-1](control-1.md)).
 
-**What remains.** The earlier title is missing until a follower is back, and its viewers must open it again. A restore into that cluster is refused, and needs a new one. If the name was reused too, the new title does not inherit a lost withdrawal. [ids-1](ids-1.md), [ids-2](ids-2.md) and [fork-3](fork-3.md) each name a further limit. For any of this, no server or account service runs, the registration comes from a directory without a recent copy or through the API, and one of these holds:
+**What remains.** The earlier title is missing until a follower is back, and its viewers must open it again. A restore into that cluster is refused, and needs a new one. If the name was reused too, the new title does not inherit a lost withdrawal. [twin-2](twin-2.md), [ids-2](ids-2.md) and [fork-3](fork-3.md) each name a further limit. For any of this, no server or account service runs, the registration comes from a directory without a recent copy or through the API, and one of these holds:
 
 - The trackers have no title and no zones.
 - The rollback lost more ids than the gap, at first about 1,000.

@@ -28,7 +28,13 @@ final class BackupBounds {
   /** An array with the {@link LostPeriod} of each restore. */
   private static final String LOST_PERIODS_KEY = "titles/lost-periods";
 
-  /** From the backup's last write to its restore. Writes at other times are another cluster's. */
+  /** The Unix time in ms of a backup. Earlier releases' backups and tables' copies lack it. */
+  static final String BACKUP_TIME_KEY = "titles/backup-time";
+
+  /**
+   * From a backup, or else its last write, to its restore. Writes at other times are another
+   * cluster's.
+   */
   record LostPeriod(long startMs, long endMs) {}
 
   /** A title from {@code minTitleId} on was published after {@code timeMs}. */
@@ -44,7 +50,7 @@ final class BackupBounds {
     long startMs =
         recordsByName.entrySet().stream()
             .mapToLong(each -> findLastWriteMs(backup, each.getKey(), each.getValue()))
-            .reduce(0, Math::max);
+            .reduce(readNumber(backup, BACKUP_TIME_KEY), Math::max);
     Set<LostPeriod> periods = new LinkedHashSet<>(parsePeriods(edit.readValue(LOST_PERIODS_KEY)));
     periods.addAll(parsePeriods(backup.getEntry(LOST_PERIODS_KEY).value()));
     periods.add(new LostPeriod(startMs, nowMs));

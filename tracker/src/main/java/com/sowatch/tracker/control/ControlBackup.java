@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,8 +64,13 @@ public final class ControlBackup {
 
   /** Returns the content of the file, with every write that was committed before the call. */
   public static byte[] encodeTable(ControlStore store) throws IOException, InterruptedException {
+    String timeText = Long.toString(System.currentTimeMillis());
     new Catalogue(store).runEdit(_ -> true);
-    return TableFormat.encodeTable(store.getCopy().readAll());
+    ControlTable.Page page = store.getCopy().readAll();
+    List<ControlTable.Entry> entries = new ArrayList<>(page.entries());
+    entries.add(new ControlTable.Entry(BackupBounds.BACKUP_TIME_KEY, timeText, page.endRevision()));
+    return TableFormat.encodeTable(
+        new ControlTable.Page(entries, page.endRevision(), page.tableRevision()));
   }
 
   /** Returns the layout in a tracker's stored table, or null if it has none yet. */

@@ -18,6 +18,7 @@ final class RecordHistories {
   static final String RETURNED_DELETION_PREFIX = "titles/returned-deletion/";
 
   private static final String PUBLICATION_FIELD = "publication";
+  private static final String WITHDRAWAL_FIELD = "withdrawal";
   private static final String DETACHED_FIELD = "detached";
   private static final String RENUMBERING_FIELD = "renumbering";
 
@@ -65,6 +66,7 @@ final class RecordHistories {
     long renumberingMs = Long.parseLong(values.getOrDefault(RENUMBERING_FIELD, "0"));
     if (originalId != null
         && ReusedIds.isRenumberedElsewhere(edit, record, originalId, renumberingMs)) {
+      mergeWithdrawal(edit, record, values, originalId, renumberingMs);
       return false;
     }
     boolean isMerged = mergeRecord(edit, record, history);
@@ -79,6 +81,28 @@ final class RecordHistories {
       }
     }
     return isMerged;
+  }
+
+  /**
+   * A rollback may have lost the renumbering, so a withdrawal of the title under its new id binds.
+   * If it was another cluster's, the operator can undo it.
+   */
+  private static void mergeWithdrawal(
+      CatalogueEdit edit,
+      TitleRecord record,
+      Map<String, String> values,
+      int originalId,
+      long renumberingMs) {
+    String text = values.get(WITHDRAWAL_FIELD);
+    if (text != null
+        && record.deletionEpochSecond() == 0
+        && !record.isAvailable()
+        && Json.MAPPER.readValue(text, CatalogueEdit.Decision.class).state()
+            == TitleRecord.State.WITHDRAWN
+        && DecisionRestorer.parseTimeMs(text) >= renumberingMs) {
+      TitleRecord original = Objects.requireNonNull(edit.findRecord(originalId));
+      mergeHistory(edit, original, new TitleHistory(0, Map.of(WITHDRAWAL_FIELD, text), ""));
+    }
   }
 
   private static boolean mergeRecord(
@@ -145,7 +169,7 @@ final class RecordHistories {
         Map.entry(RENUMBERING_FIELD, ReusedIds.RENUMBERING_PREFIX + titleId),
         Map.entry(DETACHED_FIELD, ReusedIds.DETACHED_PREFIX + titleId),
         Map.entry("retention", CatalogueEdit.RETENTION_PREFIX + titleId),
-        Map.entry("withdrawal", CatalogueEdit.WITHDRAWAL_PREFIX + name),
+        Map.entry(WITHDRAWAL_FIELD, CatalogueEdit.WITHDRAWAL_PREFIX + name),
         Map.entry("deletion", CatalogueEdit.DELETION_PREFIX + name),
         Map.entry("returned", CatalogueEdit.RETURNED_PREFIX + name));
   }

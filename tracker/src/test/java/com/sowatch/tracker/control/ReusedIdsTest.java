@@ -165,11 +165,12 @@ class ReusedIdsTest {
   void restoreOfTheOriginalIdLeavesTheNameWithTheRenamedFile() throws Exception {
     MockControlGroup.Node lost = startCluster();
     lost.publishTitle("film", 1);
+    ControlBackup backup = lost.createBackup();
     MockControlGroup.Node empty = startCluster();
     empty.publishTitle("episode", 2);
     empty.catalogue.mergeRecords(readRecords(lost), signer);
 
-    MockControlGroup.Node restored = restoreIntoNewCluster(lost.createBackup());
+    MockControlGroup.Node restored = restoreIntoNewCluster(backup);
     restored.catalogue.mergeRecords(readRecords(empty), signer);
 
     assertThat(restored.catalogue.findTitle("film")).isEqualTo(empty.catalogue.findTitle("film"));
@@ -256,6 +257,56 @@ class ReusedIdsTest {
     restored.catalogue.mergeRecords(readRecords(later), signer);
 
     assertThat(describeFilm(restored)).containsExactly("1 AVAILABLE true");
+  }
+
+  @Test
+  void publicationBetweenTheLastWriteAndTheBackupLeavesTheNameAlone() throws Exception {
+    MockControlGroup.Node production = startCluster();
+    production.publishTitle("film", 1);
+    MockControlGroup.Node staging = startCluster();
+    staging.publishTitle("film", 2);
+    MockControlGroup.Node restored = restoreIntoNewCluster(production.createBackup());
+
+    restored.catalogue.mergeRecords(readRecords(staging), signer);
+
+    assertThat(describeFilm(restored)).containsExactly("1 AVAILABLE true");
+  }
+
+  @Test
+  void withdrawalUnderANewIdOutlastsARollbackButNotAnUndo() throws Exception {
+    MockControlGroup.Node original = startCluster();
+    original.publishTitle("film", 1);
+    MockControlGroup.Node empty = startCluster();
+    empty.publishTitle("episode", 2);
+    empty.catalogue.mergeRecords(readRecords(original), signer);
+    empty.changeState("film", WITHDRAWN);
+
+    original.catalogue.mergeRecords(readRecords(empty), signer);
+    assertThat(original.readStates("film")).containsExactly(WITHDRAWN);
+
+    original.changeState("film", AVAILABLE);
+    original.catalogue.mergeRecords(readRecords(empty), signer);
+    assertThat(original.readStates("film")).containsExactly(AVAILABLE);
+  }
+
+  @Test
+  void anotherClustersWithdrawalOfItsOwnTitleLeavesTheNameAlone() throws Exception {
+    MockControlGroup.Node production = startCluster();
+    production.publishTitle("film", 1);
+    MockControlGroup.Node staging = startCluster();
+    staging.publishTitle("film", 2);
+    staging.changeState("film", WITHDRAWN);
+    staging.changeState("film", DELETED);
+    staging.catalogue.mergeRecords(readRecords(production), signer);
+    production.catalogue.mergeRecords(readRecords(staging), signer);
+    staging.publishTitle("film", 3);
+    staging.changeState("film", WITHDRAWN);
+
+    production.catalogue.mergeRecords(
+        readRecords(staging).stream().filter(signed -> signed.record().getId() < 2).toList(),
+        signer);
+
+    assertThat(describeFilm(production)).containsExactly("1 AVAILABLE true");
   }
 
   private MockControlGroup.Node restoreIntoNewCluster(ControlBackup backup) throws Exception {
