@@ -13,9 +13,9 @@ From the journal. After every tracker's disk is rolled back, only a hold of 7 s 
 **Fixed: the loss of the earlier title.** Its file was kept, but its record stayed outside the catalogue for good. Followers now return such a record too, and the trackers adopt it under a new id (`ReusedIds`). Its history names the original id, by which servers find the file, also a quarantined one, check its digest and rename it.
 On real processes, both titles play afterwards, and a lost withdrawal binds; before, the earlier title was unknown. That run also showed that my first version skipped a sixteenth of the ids for each title.
 
-A title is not renumbered if its name has another current title, unless a returned history has replaced that. Otherwise a server from a second cluster with the same keys would replace or delete production's titles, since both clusters start at id 0. The exceptions are a replaced title ([reuse-2](reuse-2.md)), and one from between a backup and its restore ([ids-2](ids-2.md)).
+A title is not renumbered if its name has another current title, unless a returned history has replaced that. Otherwise a server from a second cluster with the same keys would replace or delete production's titles, since both clusters start at id 0. The exception is a title from between a backup and its restore ([ids-2](ids-2.md)).
 
-Testers found nine more faults around the renumbering: [reuse-3](reuse-3.md), [reuse-4](reuse-4.md), [ids-1](ids-1.md), [ids-3](ids-3.md), [ids-5](ids-5.md), [ids-6](ids-6.md), [ids-7](ids-7.md), [fork-1](fork-1.md) and [fork-3](fork-3.md). It was kept, since without it the title and its withdrawal are lost. Its cost is that a second cluster with the same keys and `cluster_id` also gets the colliding titles of unused names from a visiting server.
+Testers found more faults around the renumbering: [reuse-2](reuse-2.md), which is open, [twin-1](twin-1.md) to [twin-4](twin-4.md), [reuse-3](reuse-3.md), [reuse-4](reuse-4.md), [ids-1](ids-1.md), [ids-3](ids-3.md), [ids-5](ids-5.md), [ids-6](ids-6.md), [ids-7](ids-7.md), [fork-1](fork-1.md) and [fork-3](fork-3.md). It was kept, since without it the title and its withdrawal are lost. Its cost is that a second cluster with the same keys and `cluster_id` also gets the colliding titles of unused names from a visiting server.
 
 **Why the reuse itself stays.** Empty trackers that no follower reaches have the same disks, configuration and requests as at a first start. Without zones, that start must assign id 0, which programs written for both releases expect. With zones, the first id is random ([control-1](control-1.md)).
 

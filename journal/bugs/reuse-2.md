@@ -1,11 +1,13 @@
 # reuse-2: a replaced title with a reused id stays outside the catalogue
 
-Status: fixed
+Status: open
 
 Found by a model that tried to break the renumbering of [K7](K7.md). Its successor had kept its id. Deleting the name left the replaced title's file on disk.
 
-**Cause.** The returned successor counted as a reuse of the name.
+**Cause.** The returned successor counts as a reuse of the name. The record may be a second cluster's, which must not withdraw or displace production's title.
 
-**Fix.** A replaced title is renumbered also then, but as detached: without its history, and never served by name. It may be a second cluster's, whose history could withdraw or displace production's title. It expires, or is deleted with its name.
+**Failed attempt.** Such a title was adopted without its history, and never served by name. That passed the test, but caused [twin-4](twin-4.md), so it was removed. A marker cannot close that: followers of earlier releases return the record without it.
 
-**Tests.** In `ReusedIdsTest`, `replacedTitleReturnsAfterASuccessorThatKeptItsId` and `anotherClustersReplacedTitleLeavesTheNameAlone` fail without the fix. It was not run on real processes.
+**What to do.** Delete the file by hand.
+
+**Test.** `ReusedIdsTest.replacedTitleReturnsAfterASuccessorThatKeptItsId` is an expected failure.

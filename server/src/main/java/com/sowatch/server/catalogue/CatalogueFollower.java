@@ -447,7 +447,7 @@ public final class CatalogueFollower implements AutoCloseable {
       Map<Integer, SignedTitleRecord> remote, Set<Integer> withheldIds) throws IOException {
     List<SignedTitleRecord> returned =
         listOwnInactiveRecords().reversed().stream()
-            .filter(signed -> !withheldIds.contains(signed.record().getId()))
+            .filter(signed -> !RecordConflicts.hasAnyId(signed, withheldIds))
             .toList();
     boolean isAccepted = true;
     for (List<SignedTitleRecord> batch :

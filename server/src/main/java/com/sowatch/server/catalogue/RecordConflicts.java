@@ -32,6 +32,13 @@ final class RecordConflicts {
         .allMatch(signed -> isConflict(signed, others));
   }
 
+  /** Includes a renumbered title's first id, without which trackers cannot judge the new one. */
+  static boolean hasAnyId(SignedTitleRecord signed, Set<Integer> titleIds) {
+    Integer originalId = signed.history() == null ? null : signed.history().findOriginalId();
+    return titleIds.contains(signed.record().getId())
+        || (originalId != null && titleIds.contains(originalId));
+  }
+
   static String describeRejection(TitleRecord record) {
     return ("The trackers reject the record of title %d (\"%s\", %s), since its key is not in their"
             + " key ring, its id is in use or it is another cluster's; if it is this cluster's,"

@@ -215,6 +215,28 @@ class ReturnedRecordsTest {
   }
 
   @Test
+  void anotherClustersNewIdIsWithheldWithTheOriginalOne() {
+    tracker.publicationMs = 1L;
+    tracker.addTitle(0, "clip");
+    tracker.addTitle(1, "film");
+    tracker.historiesById.put(
+        1, new TitleHistory(1, Map.of(TitleHistory.ORIGINAL_ID_FIELD, "0"), ""));
+    tracker.keyId = 2;
+    pollOnce();
+    // The mock rejects the record of id 1 by its key, and a tracker by its history.
+    tracker.keyId = 1;
+    tracker.records.clear();
+    tracker.records.put(0, film);
+    pollOnce();
+
+    tracker.records.clear();
+    tracker.returnedRecords.clear();
+    pollOnce();
+
+    assertThat(tracker.returnedRecords).isEmpty();
+  }
+
+  @Test
   void staleTrackerDisplacesNoRecord() {
     pollOnce();
     tracker.addTitle(0, "episode");

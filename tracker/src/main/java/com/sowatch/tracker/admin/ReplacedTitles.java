@@ -74,9 +74,7 @@ public final class ReplacedTitles {
     TitleLocation location = locateId(current, address);
     if (location.servers().isEmpty() && !isServed(current)) {
       for (TitleRecord replaced : catalogue.listSuccession(current.entry().name()).reversed()) {
-        if (replaced.isCurrent()
-            || replaced.state() == TitleRecord.State.DELETED
-            || catalogue.isDetached(replaced)) {
+        if (replaced.isCurrent() || replaced.state() == TitleRecord.State.DELETED) {
           continue;
         }
         TitleLocation earlier = replaced.isAvailable() ? locateId(replaced, address) : location;
@@ -98,7 +96,6 @@ public final class ReplacedTitles {
         ? null
         : records.reversed().stream()
             .dropWhile(record -> !record.isCurrent())
-            .filter(record -> !catalogue.isDetached(record))
             .filter(record -> record.state() != TitleRecord.State.DELETED && isServed(record))
             .map(TitleRecord::getId)
             .findFirst()

@@ -339,16 +339,10 @@ public final class Catalogue {
     return index.listRecords(name).stream()
         .sorted(
             Comparator.comparing(TitleRecord::isCurrent)
-                .thenComparing(record -> !isDetached(record))
                 .thenComparing(
                     record -> store.getValue(CatalogueEdit.YIELDED_PREFIX + record.getId()) == null)
                 .thenComparingInt(record -> ReusedIds.findOriginalId(record, store::getValue)))
         .toList();
-  }
-
-  /** Returns whether no viewer may get {@code record} by its name. See {@link ReusedIds}. */
-  public boolean isDetached(TitleRecord record) {
-    return store.getValue(ReusedIds.DETACHED_PREFIX + record.getId()) != null;
   }
 
   /** Returns the earlier titles of a name that are not deleted yet, by id. */

@@ -92,8 +92,7 @@ final class DecisionRestorer {
             YIELDED_PREFIX,
             UNVERIFIED_PREFIX,
             ReusedIds.ORIGINAL_ID_PREFIX,
-            ReusedIds.RENUMBERING_PREFIX,
-            ReusedIds.DETACHED_PREFIX)) {
+            ReusedIds.RENUMBERING_PREFIX)) {
       String value = backup.getEntry(prefix + record.getId()).value();
       if (value != null && edit.readValue(prefix + record.getId()) == null) {
         edit.writeValue(prefix + record.getId(), value);

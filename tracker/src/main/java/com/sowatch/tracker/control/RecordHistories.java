@@ -19,7 +19,6 @@ final class RecordHistories {
 
   private static final String PUBLICATION_FIELD = "publication";
   private static final String WITHDRAWAL_FIELD = "withdrawal";
-  private static final String DETACHED_FIELD = "detached";
   private static final String RENUMBERING_FIELD = "renumbering";
 
   private RecordHistories() {}
@@ -132,18 +131,13 @@ final class RecordHistories {
 
   private static boolean mergeHistory(
       CatalogueEdit edit, TitleRecord record, @Nullable TitleHistory history) {
-    if (edit.readValue(ReusedIds.DETACHED_PREFIX + record.getId()) != null) {
-      return edit.mergeRecord(record, /* hasDecisions= */ true);
-    }
     if (history == null) {
       return edit.mergeRecord(BackupBounds.assignVersion(edit, record));
     }
     Map<String, String> values = new HashMap<>(history.values());
     if (Objects.equals(history.findOriginalId(), record.getId())) {
       // The title has its first id here.
-      values
-          .keySet()
-          .removeAll(Set.of(TitleHistory.ORIGINAL_ID_FIELD, RENUMBERING_FIELD, DETACHED_FIELD));
+      values.keySet().removeAll(Set.of(TitleHistory.ORIGINAL_ID_FIELD, RENUMBERING_FIELD));
     }
     var backup = new ControlTable();
     mapFieldsToKeys(record)
@@ -167,7 +161,6 @@ final class RecordHistories {
         Map.entry(TitleHistory.RETURNED_DELETION_FIELD, RETURNED_DELETION_PREFIX + titleId),
         Map.entry(TitleHistory.ORIGINAL_ID_FIELD, ReusedIds.ORIGINAL_ID_PREFIX + titleId),
         Map.entry(RENUMBERING_FIELD, ReusedIds.RENUMBERING_PREFIX + titleId),
-        Map.entry(DETACHED_FIELD, ReusedIds.DETACHED_PREFIX + titleId),
         Map.entry("retention", CatalogueEdit.RETENTION_PREFIX + titleId),
         Map.entry(WITHDRAWAL_FIELD, CatalogueEdit.WITHDRAWAL_PREFIX + name),
         Map.entry("deletion", CatalogueEdit.DELETION_PREFIX + name),

@@ -16,12 +16,6 @@ final class ReusedIds {
   /** By id, the time in ms at which the title got that id. */
   static final String RENUMBERING_PREFIX = "titles/renumbering/";
 
-  /**
-   * By id, marks a replaced title that was returned while its name had a current one. It may be
-   * another cluster's, so it only awaits its deletion, and never affects the name.
-   */
-  static final String DETACHED_PREFIX = "titles/detached/";
-
   /** By id and name, marks that viewers may have opened the name under an id that was reused. */
   static final String FORMER_ID_PREFIX = "titles/former-id/";
 
@@ -43,20 +37,11 @@ final class ReusedIds {
   static @Nullable TitleRecord renumberRecord(
       CatalogueEdit edit, TitleRecord record, int originalId, long claimMs) {
     var registration = TitleRegistration.fromEntry(record.entry());
-    Integer titleId = findNewId(edit, registration, originalId);
-    boolean isDetached =
-        titleId != null
-            ? edit.readValue(DETACHED_PREFIX + titleId) != null
-            : isNameReused(edit, registration.name())
-                && !BackupBounds.isInLostPeriod(edit, claimMs);
-    if (isDetached && record.deletionEpochSecond() == 0) {
-      return null;
-    }
-    TitleRecord renumbered = assignNewId(edit, record, originalId);
-    if (isDetached && titleId == null) {
-      edit.writeValue(DETACHED_PREFIX + renumbered.getId(), "");
-    }
-    return renumbered;
+    return findNewId(edit, registration, originalId) == null
+            && isNameReused(edit, registration.name())
+            && !BackupBounds.isInLostPeriod(edit, claimMs)
+        ? null
+        : assignNewId(edit, record, originalId);
   }
 
   /**
