@@ -12,8 +12,8 @@ A lead from reading the fix of [outage-3](outage-3.md), which caused it. A real 
 
 **Cause.** Once responses took 2 s, each request was repeated on new connections, whose handshakes are most of a join's cost.
 
-**Fix.** A request is repeated only if the client had a response in the last 20 minutes, since it has no pooled connection otherwise. If that took over 2 s, repetitions wait twice its duration longer. A first version repeated nothing after a slow response, and a tester made `openTitle` fail with that.
+**Fix.** A request is repeated only if the client had a response in the last 20 minutes, since it has no pooled connection otherwise. If that took over 2 s, repetitions wait twice its duration longer, at most 12 s. A first version repeated nothing after a slow response, and a tester made `openTitle` fail with that.
 
-**Cost.** A client's first request, or one after a response of over 9 s, waits 20 s if it meets a dead connection or a hung backend. A name with several slow addresses still gets each request at all of them.
+**Cost.** A client's first request waits 20 s if it meets a dead connection or a hung backend, and one after a slow response up to 18 s. A name with several slow addresses still gets each request at all of them.
 
 **Test.** `MultiAddressClientTest.slowServiceGetsNoRepetitionsFromANewClient` fails without the fix. The two tests of repetitions now pool a connection first, and still fail without repetitions.

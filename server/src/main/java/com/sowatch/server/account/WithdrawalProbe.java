@@ -127,14 +127,17 @@ final class WithdrawalProbe implements AutoCloseable {
     Thread.startVirtualThread(() -> {
       try {
         int titleId = location.entry().title().id();
-        if (!silentServers.containsAll(namedServers)) {
-          askServers(namedServers, titleId, probe);
-          if (namedServers.size() == location.servers().size()
-              || !silentServers.containsAll(namedServers)) {
-            return;
-          }
+        boolean wereSilent = silentServers.containsAll(namedServers);
+        CompletableFuture<?> namedRound = askServers(namedServers, titleId, probe);
+        if (!wereSilent) {
+          namedRound.join();
         }
-        askServers(location.servers(), titleId, probe);
+        if (silentServers.containsAll(namedServers)) {
+          List<ServerAddress> omitted = new ArrayList<>(location.servers());
+          omitted.removeAll(Set.copyOf(namedServers));
+          askServers(omitted, titleId, probe).join();
+        }
+        namedRound.join();
       } finally {
         hasCompletedProbe = true;
         probe.completion.countDown();
@@ -144,12 +147,11 @@ final class WithdrawalProbe implements AutoCloseable {
     return probe;
   }
 
-  private void askServers(List<ServerAddress> servers, int titleId, Probe probe) {
-    CompletableFuture.allOf(
-            selectServers(servers, probe).stream()
-                .map(server -> askServer(server, titleId, probe))
-                .toArray(CompletableFuture<?>[]::new))
-        .join();
+  private CompletableFuture<?> askServers(List<ServerAddress> servers, int titleId, Probe probe) {
+    return CompletableFuture.allOf(
+        selectServers(servers, probe).stream()
+            .map(server -> askServer(server, titleId, probe))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private List<ServerAddress> selectServers(List<ServerAddress> servers, Probe probe) {

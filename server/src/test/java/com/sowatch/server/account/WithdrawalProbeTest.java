@@ -25,6 +25,7 @@ import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.tls.SourceIdentity;
+import com.sowatch.testing.ExpectedFailure;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -47,14 +48,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Probes one real piece server, and one server that never answers. */
+/** Probes real piece servers, and one server that never answers. */
 class WithdrawalProbeTest {
   private final CloseStack resources = new CloseStack();
   private final AtomicLong clockMs = new AtomicLong();
   private final Set<Integer> probedIds = ConcurrentHashMap.newKeySet();
   private volatile TitleRecord.State state = TitleRecord.State.AVAILABLE;
+  private volatile int failingTitleId = -1;
   private volatile Duration answerDelay = Duration.ZERO;
   private List<ServerAddress> servers;
+  private final CloseStack secondServer = new CloseStack();
+  private ServerAddress secondAddress;
   private WithdrawalProbe probe;
 
   @BeforeEach
@@ -67,6 +71,9 @@ class WithdrawalProbeTest {
             1, 100, keyRing.issueCredential(Role.SERVER, 1, expiry, null).sessionKey());
     admission.setAccessKeys(keys);
     admission.setWithdrawalCheck(titleId -> {
+      if (titleId == failingTitleId) {
+        throw new IllegalStateException("this makes the server close the connection");
+      }
       probedIds.add(titleId);
       Uninterruptibles.sleepUninterruptibly(answerDelay);
       return state != TitleRecord.State.AVAILABLE;
@@ -82,6 +89,16 @@ class WithdrawalProbeTest {
     resources
         .push(new PieceServer(100, store, admission, Runnable::run, SourceInterceptor.NONE))
         .serveTcp(listener, identity.createServerContext());
+    var secondListener =
+        secondServer.push(
+            new TcpListener(threads.getEventLoops(), new InetSocketAddress(loopback, 0)));
+    secondServer
+        .push(new PieceServer(100, store, admission, Runnable::run, SourceInterceptor.NONE))
+        .serveTcp(secondListener, identity.createServerContext());
+    resources.push(secondServer);
+    secondAddress =
+        new ServerAddress(
+            3, Endpoint.fromSocketAddress(secondListener.getAddress()), identity.getFingerprint());
     int silentPort = resources.push(new ServerSocket(0, 100, loopback)).getLocalPort();
     servers =
         List.of(
@@ -172,6 +189,54 @@ class WithdrawalProbeTest {
     await()
         .atMost(Duration.ofSeconds(10))
         .until(() -> probe.findState(createLocation(0), namedServers) == state);
+  }
+
+  @Test
+  void namedServerIsRetriedBesideRetiredOnesAfterAFailure() throws InterruptedException {
+    ServerAddress live = servers.getFirst();
+    KeyFingerprint otherKey = SourceIdentity.generate().getFingerprint();
+    servers =
+        LongStream.rangeClosed(2, 31)
+            .mapToObj(id -> new ServerAddress(id, live.endpoint(), otherKey))
+            .collect(Collectors.toCollection(ArrayList::new));
+    servers.add(live);
+
+    for (int round = 0; round < 3; round++) {
+      TitleLocation failing = createLocation(2 * round);
+      TitleLocation withdrawn = createLocation(2 * round + 1);
+      failingTitleId = 2 * round;
+      var _ = probe.findState(failing, List.of(live));
+      state = TitleRecord.State.WITHDRAWN;
+      clockMs.addAndGet(10_000);
+
+      await()
+          .atMost(Duration.ofSeconds(10))
+          .until(() -> probe.findState(withdrawn, List.of(live)) == state);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("probe-5")
+  void undoCountsAfterTheServerThatKnewTheWithdrawalHasDied() throws InterruptedException {
+    ServerAddress survivor = servers.getFirst();
+    servers = List.of(secondAddress);
+    state = TitleRecord.State.WITHDRAWN;
+    await()
+        .atMost(MockTracker.TIMEOUT)
+        .until(() -> {
+          clockMs.addAndGet(5_000);
+          return probe.findState(createLocation(0)) == state;
+        });
+    secondServer.close();
+    state = TitleRecord.State.AVAILABLE;
+    servers = List.of(secondAddress, survivor);
+
+    for (int round = 0; round < 5; round++) {
+      clockMs.addAndGet(5_000);
+      var _ = probe.findState(createLocation(0));
+    }
+
+    assertThat(probe.findState(createLocation(0))).isEqualTo(state);
   }
 
   @Test

@@ -228,7 +228,9 @@ public final class MultiAddressClient {
               : sendToAddress(addresses.get(index));
       return attempt.thenApply(response -> {
         long nowMs = MonotonicClock.readMs();
-        extraDelayMs = nowMs - startMs < attemptDelay.toMillis() ? 0 : 2 * (nowMs - startMs);
+        long delayMs = attemptDelay.toMillis();
+        // Both repetitions must still precede the account client's timeout of ten attempt delays.
+        extraDelayMs = nowMs - startMs < delayMs ? 0 : Math.min(2 * (nowMs - startMs), 6 * delayMs);
         repetitionEndMs = nowMs + MAX_POOLED_MS;
         return response;
       });

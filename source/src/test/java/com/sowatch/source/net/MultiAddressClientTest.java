@@ -269,11 +269,9 @@ class MultiAddressClientTest {
               TimeUnit.SECONDS);
     });
 
-    for (int index = 0; index < 2; index++) {
-      awaitResponse(sendRequest(""));
-    }
+    awaitResponse(sendRequest(""));
 
-    assertThat(requestCount).hasValue(2);
+    assertThat(requestCount).hasValue(1);
   }
 
   private void poolConnection() throws Exception {
