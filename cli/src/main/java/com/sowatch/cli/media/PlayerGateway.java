@@ -166,6 +166,10 @@ final class PlayerGateway implements AutoCloseable {
     call.setResponseHeader("ETag", entityTag);
     MediaTypes.writeHeaders(file.path(), call::setResponseHeader);
     call.sendHeaders(range.status(), range.length());
+    if (position < end && Double.isFinite(paceBitsPerSecond.getAsDouble())) {
+      // Such a player would otherwise not count the delay of the first chunk.
+      call.getResponseBody().flush();
+    }
     while (position < end) {
       int pacedBytes = position < file.head().limit() ? 0 : buffer.position();
       position += buffer.position();

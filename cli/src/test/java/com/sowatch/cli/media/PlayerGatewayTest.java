@@ -74,6 +74,17 @@ class PlayerGatewayTest {
   }
 
   @Test
+  void headersPrecedeTheDelayOfTheFirstChunk() throws IOException {
+    downlinkBitsPerSecond = 0.001;
+
+    try (Socket socket = startRequest("GET", "v[1].m4s", "Range: bytes=4-")) {
+      socket.setSoTimeout(20_000);
+
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 206");
+    }
+  }
+
+  @Test
   void switchesUploadsForLocalProgramsButNotForWebPages() throws IOException {
     assertThat(sendRequest("PUT", "/uploads/off")).startsWith("HTTP/1.1 204");
     assertThat(sendRequest("PUT", "/uploads/on")).startsWith("HTTP/1.1 204");
