@@ -250,10 +250,13 @@ class MultiAddressClientTest {
     assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
   }
 
-  @Test
-  void slowServiceGetsNoRepetitionsFromANewClient() throws Exception {
+  /** The first request is never repeated, and the second only after the postponement. */
+  @ParameterizedTest
+  @CsvSource({"100, 1", "500, 2"})
+  void slowServiceGetsNoRepetitionsFromANewClient(int attemptDelayMs, int sentCount)
+      throws Exception {
     resolver = host -> new InetAddress[] {firstAddress};
-    startService("localhost", Duration.ofMillis(100));
+    startService("localhost", Duration.ofMillis(attemptDelayMs));
     var requestCount = new AtomicInteger();
     var responder = Executors.newSingleThreadScheduledExecutor();
     resources.<AutoCloseable>push(responder::shutdownNow);
@@ -269,9 +272,11 @@ class MultiAddressClientTest {
               TimeUnit.SECONDS);
     });
 
-    awaitResponse(sendRequest(""));
+    for (int index = 0; index < sentCount; index++) {
+      awaitResponse(sendRequest(""));
+    }
 
-    assertThat(requestCount).hasValue(1);
+    assertThat(requestCount).hasValue(sentCount);
   }
 
   private void poolConnection() throws Exception {
