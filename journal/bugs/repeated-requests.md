@@ -9,6 +9,7 @@ A lead from reading the fix of [outage-3](outage-3.md), which caused it. A real 
 | ec8b68cd (1 run) | Recovered in 25 s |
 | With repetitions (1 run) | Latency rose until nearly every join timed out, 40 s later |
 | First version of the fix (2 runs) | Recovered in 25 s |
+| Final version (1 run) | Recovered in 30 s, and no join failed |
 
 **Cause.** Once responses took 2 s, each request was repeated on new connections, whose handshakes are most of a join's cost.
 
