@@ -231,3 +231,47 @@ No fault test's limits, timing, workload or seed changed.
 
 All 27 have a README row. I ran each of the 27 expected failures once, and each failed. The new ones assert the promised result; that of paths-1 scripts the starvation, since the model shares a link equally.
 K18, W1 and W2 still have none of their own, and share those of load-3, K30 and K26. The earlier remarks on those of K22, history-8 and local-subnets still apply.
+
+## Fifth review
+
+By a reviewing model that wrote none of the changes, up to b92cf7aa: checks from da2a0f44, and documents from 9f7b490e.
+Verdicts come from reading, except where a run is named. I ran no reproduction.
+
+### Changed checks
+
+No scenario or checker changed, nor the limits, timing, workload or seed of a fault test on real trackers or in the lab.
+
+| Check | Verdict |
+|---|---|
+| `slowServiceGetsNoRepetitionsFromANewClient` | **Eased** in 840e0b20, which dropped its second request. 5e39d417 restored that as a case with a longer attempt delay |
+| `MultiAddressClientTest`'s two cases of repetitions | **Narrower:** they pool a connection first, since a first request is no longer repeated. Accepted: that is outage-3's trigger, and the README has the limit |
+| `ReturnedRecordsTest` (reuse-4) | **Later:** the expected failure asserted a return at once, and its successor one at 300 s. Accepted: O4 names no time, and the README has the delay |
+| `CacheWriterTest` (cache-3) | Rightly replaced: `ViewerCacheTest` asserts the prefetching through a real viewer. With the fix reverted, 3 of its 4 cases failed. It limits the cache by its setting, not by a full disk |
+| `ReusedNameTest` (reuse-3) | Stricter: a viewer's read must fail, not only the trackers' answer. The other case keeps its assertions |
+| `MixedReleaseRestoreTest` | Stricter. Its first case keeps its seed and writes, and retained-4's two pass unchanged. One new case fails, as retained-5 |
+| `StaleDescriptorTest` (record-1) | Asserts the promise on a real tracker and servers. It lost only `@ExpectedFailure` |
+| `SecondFoundingTest`, `LayoutMergerTest` (control-1) | Three refusals rightly became merges. The expected failure was only renamed, and now fails on the changed id |
+| `FoundingIdCollisionTest` | Rightly changed: it had expected fork-1's wrong id |
+| `ReusedIdsTest` | One assertion was tightened, and reverted with the attempt at reuse-2. One case now takes its backup before the reuse. Accepted, since a lost cluster cannot be backed up later |
+| `SlowPathTest` (paths-1, K29) | paths-1's case passes unchanged, and a harder one is the expected failure. K29's is unchanged; its other open parts have no test |
+| `OverloadTest` (K18, W2) | New, and each asserts its own promise. K18's shows expired servers in `sim`, not the collapse of real processes |
+| Other fixtures and tests | Extended, or adapted to new signatures |
+
+### Documents and fixes
+
+No promise's text was weakened. These give less than their row, and the documents say so:
+
+| Row | Limit |
+|---|---|
+| A2 | Without an account service, a viewer of a renumbered title's first id stops only with its pass (reuse-3). The probe of K22 can miss a withdrawal |
+| S22 | After a restore at other URLs, account services need a restart (ops-2) |
+| O4 | The fix of retained-4 caused one case of retained-5. That of twin-2 lets a second cluster with the same keys and `cluster_id` withdraw a title |
+
+Several bugs that are marked fixed keep a limit, which their files and the README state, among them open-6, fork-3, twin-1, twin-2 and watch-3.
+cheapest-source and idle-server-leases were reproduced; I accept that they break no promise.
+
+### Open bugs
+
+All 30 have a README row, and all but W1 an expected failure of their own; W1 shares K30's. No fixed bug has an expected failure, or a row among the open ones.
+I ran those of K18, W2, K29, paths-1 and watch-2, and control-1's on mocks, once each at f9da80d5. Each failed for its bug's reason.
+No fix was tried for K26, which has an argument with one gap, nor for watch-2, probe-5 and repeated-growth.
