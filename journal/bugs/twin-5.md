@@ -1,0 +1,12 @@
+# twin-5: a second founding accepts writes after contact if its leader was removed from the first
+
+Status: open
+
+Found by a model testing [fork-4](fork-4.md), in one run. The first cluster had removed two of the three emptied founders, so the foundings stay apart, as [control-1](control-1.md) describes.
+The second still accepted writes 50 s after contact, and its leader showed `ready`. The repair by hand discards those writes.
+
+**Cause.** Only a leader that the other founding has called refuses writes, and the first cluster never calls a removed node.
+
+**Left to try.** The first cluster could call all of the second's members. It was found just before the last product change, and not tried.
+
+**Test.** None of its own. It is a case of control-1, whose expected failures do not cover it.
