@@ -132,9 +132,12 @@ One file for each design decision: the problem, every option with its numbers, a
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
+- [probe-5: a cut-off account service misses an undo if the server that knew the withdrawal dies](bugs/probe-5.md)
 - [repeated-growth: the shards' shares exceed the heap after `shard grow`](bugs/repeated-growth.md)
 - [retained-5: two losses misorder an old tracker's publication](bugs/retained-5.md)
+- [reuse-2: a replaced title with a reused id stays outside the catalogue](bugs/reuse-2.md)
 - [splits-3: an upgrade changes a stored version's costs under the same tag](bugs/splits-3.md)
+- [twin-5: a second founding accepts writes after contact if its leader was removed from the first](bugs/twin-5.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
 - [watch-2: another shard assigns a failed pair again](bugs/watch-2.md)
@@ -390,6 +393,9 @@ One file for each design decision: the problem, every option with its numbers, a
 - [open-4: retired servers hid a withdrawal from a cut-off account service](bugs/open-4.md)
 - [open-5: a survivor without a quorum kept a server from the restored trackers](bugs/open-5.md)
 - [open-6: a restart right after a renewal changed the TLS key](bugs/open-6.md)
+- [open-7: a withdrawal did not end a slow download of the manifest](bugs/open-7.md)
+- [open-8: a stale account service kept renewing a credential under a removed key](bugs/open-8.md)
+- [open-9: an account service that restarted during an outage forgot the omitted servers](bugs/open-9.md)
 - [operator-1: failing JSON patches erased prefixes or a row of costs](bugs/operator-1.md)
 - [operator-2: `map import` still dropped rows after a quote, and read `1,250` as 1](bugs/operator-2.md)
 - [operator-3: a restore soon after a key rotation loses titles and undoes withdrawals](bugs/operator-3.md)
@@ -406,6 +412,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [outage-6: descriptors lost live servers while the trackers received no datagrams](bugs/outage-6.md)
 - [pace-1: small pieces were paced above a slow downlink's rate](bugs/pace-1.md)
 - [pace-2: slow start on a long path counted as starvation](bugs/pace-2.md)
+- [pace-3: a player that measures from the first byte overestimated a slow downlink](bugs/pace-3.md)
 - [pace-4: without trackers, readers of small pieces stayed on one slot](bugs/pace-4.md)
 - [paths-2: on a downlink below the bitrate, comparisons discarded healthy peers](bugs/paths-2.md)
 - [paths-3: a longer route with jitter stopped uploads without a bound](bugs/paths-3.md)
@@ -434,7 +441,11 @@ One file for each design decision: the problem, every option with its numbers, a
 - [player-4: a source kept reporting its former private address](bugs/player-4.md)
 - [player-6: a nearly full disk stopped prefetching](bugs/player-6.md)
 - [player-7: QUIC's stream limit made a viewer accuse a healthy peer](bugs/player-7.md)
+- [probe-1: the withdrawal probe did not ask the only live server](bugs/probe-1.md)
 - [probe-2: a renewal failed for a group that gave no access](bugs/probe-2.md)
+- [probe-3: the withdrawal probe missed the one server of nine that knew](bugs/probe-3.md)
+- [probe-4: after a slow response, a dead pooled connection failed `openTitle`](bugs/probe-4.md)
+- [probe-6: after one restart of the live server, retired ones hid a withdrawal again](bugs/probe-6.md)
 - [quorum-1: a forced recovery keeps lost trackers as members](bugs/quorum-1.md)
 - [quorum-2: a slow link blocks `node drain`](bugs/quorum-2.md)
 - [quorum-3: a disk that stalls at every write is never rebuilt](bugs/quorum-3.md)
@@ -453,6 +464,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [records-8: a hung sync keeps a server from learning of withdrawals](bugs/records-8.md)
 - [recovery-map-version: a forced recovery lowers the map version](bugs/recovery-map-version.md)
 - [recovery-skips-group: `node recover` skips a group, and late commands apply](bugs/recovery-skips-group.md)
+- [repeated-requests: repetitions keep an account service overloaded after a pause](bugs/repeated-requests.md)
 - [replication-removed-key: a connection between trackers outlasts its removed key](bugs/replication-removed-key.md)
 - [replicator-lock-leak: a leader that cannot read its log never restarts](bugs/replicator-lock-leak.md)
 - [restore-1: a forced recovery loses an acknowledged write, or fails permanently](bugs/restore-1.md)
@@ -472,7 +484,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [retained-3: small pieces stalled if no tracker had ever answered](bugs/retained-3.md)
 - [retained-4: a restore misorders an old tracker's write that no history has](bugs/retained-4.md)
 - [reuse-1: a 429 to a repeated account request failed the original](bugs/reuse-1.md)
-- [reuse-2: a replaced title with a reused id stays outside the catalogue](bugs/reuse-2.md)
 - [reuse-3: a viewer of a renumbered title's original id ignores its withdrawal](bugs/reuse-3.md)
 - [reuse-4: a second loss without a restore drops the title that kept a reused id](bugs/reuse-4.md)
 - [reuse-5: servers revoke each other's copies if file times lag their clocks](bugs/reuse-5.md)
@@ -525,6 +536,10 @@ One file for each design decision: the problem, every option with its numbers, a
 - [trace-5: a tracker keeps calling a replaced process](bugs/trace-5.md)
 - [trace-6: a mass departure got a healthy tracker declared unreachable](bugs/trace-6.md)
 - [trickling-peer: a viewer stays on a trickling peer after its servers have moved](bugs/trickling-peer.md)
+- [twin-1: a restore admits a second cluster's title from before the backup](bugs/twin-1.md)
+- [twin-2: a return to the original disks drops a renumbered title's withdrawal](bugs/twin-2.md)
+- [twin-3: a second cluster's rejected record returns after a loss](bugs/twin-3.md)
+- [twin-4: a second cluster's replaced title withdraws production's after a restore](bugs/twin-4.md)
 - [two-losses: writes that two restores have lost are not ordered against each other](bugs/two-losses.md)
 - [undo-hold-clock: the hold after an undo compared two trackers' clocks](bugs/undo-hold-clock.md)
 - [uplink-longer-route: a longer route stopped uploads for up to two hours](bugs/uplink-longer-route.md)

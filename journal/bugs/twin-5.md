@@ -9,4 +9,4 @@ The second still accepted writes 50 s after contact, and its leader showed `read
 
 **Left to try.** The first cluster could call all of the second's members. It was found just before the last product change, and not tried.
 
-**Test.** None of its own. It is a case of control-1, whose expected failures do not cover it.
+**Test.** `LayoutMergerTest.foundingsMergeAfterTheRemovalOfTwoFounders` is an expected failure. It shows the refused merge that loses the writes, not their acceptance after contact.

@@ -5,10 +5,12 @@ import static com.sowatch.tracker.control.TrackerNode.State.DRAINING;
 import static com.sowatch.tracker.control.TrackerNode.State.REMOVED;
 import static com.sowatch.tracker.control.TrackerNode.State.REMOVING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.protocol.Json;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -142,6 +144,16 @@ class LayoutMergerTest extends ModelCluster {
     setState(second, 2, DRAINING);
 
     assertThat(mergeFoundings(Set.of()).getMemberIds()).containsExactly(0, 1, 3, 4);
+  }
+
+  @Test
+  @ExpectedFailure("twin-5")
+  void foundingsMergeAfterTheRemovalOfTwoFounders() throws Exception {
+    setState(first, 1, REMOVED);
+    setState(first, 2, REMOVED);
+    second.publishTitle("series", 1);
+
+    assertThatNoException().isThrownBy(() -> mergeFoundings(Set.of()));
   }
 
   @Test
