@@ -58,3 +58,36 @@ The last product change is 385bd1da. Since 96448f1f, only the lock of a server's
 | `variants` of two CSV tables, two maps, two cost patches, two playlists, an MPD and a credential | 9f7b490e | None of 241 is misread; each refusal names its cause |
 
 A third model that wrote none of the code audited 385bd1da. Seeds 163001 to 163003 had 165,587 exchanges, 1,835 admin writes and no violation. It covers B1 to B5, C1, C2, C4 to C7, C9 to C14, A1, A7 and A8, and parts of others. Its playback run found [record-1](bugs/record-1.md).
+
+## After the last group of fixes
+
+The last product change is in b92cf7aa. A model that wrote none of the code audited that commit, with a checker that another had written and shown to fail on mutated histories.
+
+| Seed | Faults | Exchanges | Admin writes | Result |
+|---|---|---|---|---|
+| 91921 | 13: kills, pauses, partitions, packet loss, power loss; corrupt, empty, frozen and full disks | 67,750 | 1,899 | No violation |
+| 91922 | 11, on five trackers: clock steps, a replacement, a crash during a change of members, an old disk, a split, a cut from clients, restarts | 109,242 | 2,987 | **Failed on availability**, with no list for 13 and 33 s; nothing lost or wrong |
+| 91922 | Four faults, with the two of those gaps | 52,219 | 2,480 | No violation; gaps of 0.5 s |
+
+The failed run shared its four cores with other clusters, and the last did not. Starvation is the likely cause, but the whole schedule was not repeated.
+
+It covers B2 to B5, C1, C2, C5 to C11, C13, C14, A1 to A3, A7, A8, O16, R2, M1, M2 and M4, C4 in one run, and parts of B1, C12, C16, C18, C19, C23, C24, R13, O1, O14, V2, V6 and S9.
+In three runs with real viewers, all 1,226 reads were right beside damaged copies and caches. A withdrawal bound within 24.5 s while the account service was cut off and servers restarted. Corrupt bytes on the wire, overload, NAT and restores were not audited.
+
+**A lead.** A tracker that received no clients' datagrams, but some HTTPS exchanges, kept its shard, and probes by datagram got no list for 56 s. Those exchanges may hide the isolation. There was no control run.
+
+| Other runs | Commit | Result |
+|---|---|---|
+| The 124 reproductions, variants and cases | b92cf7aa | 122 pass. The others are load-3 and the replaced script of restore-1. maps-1's setup failed once on overloaded cores, and it passed on its own |
+| Those of lost writes three times, and those of maps-2 and maps-3 five times | b92cf7aa | All pass. `tools/check-forced-recovery` passed three times; a fourth run found no suitable leader in its setup |
+| The first testers' extended audit, seeds 194001 to 194003, with 200 viewers | b92cf7aa | No violation |
+| Upgrades of a TLS cluster from both releases, with 574 and 704 acknowledged writes to both versions | b92cf7aa | Nothing lost |
+| The demo on a fresh clone; `variants` of two playlists and an MPD | b92cf7aa | Passes; no misread |
+| `slow-downlinks` in `sim` at scale 0.005 | b92cf7aa | No late piece. It misses the gate with 0.96% of lists refused, as before the latest changes to the viewer |
+| `tracker-failure` on real trackers, 40,000 viewers | b92cf7aa | No violation or late piece, gate met, on 11 cores. On 8 shared with the trackers, the generator fell 30 s behind in the warm-up each time |
+| 3,000 new schedules of `fault-base`; the packet limit with a partition and with a kill | 840e0b20 | None failed; both pass |
+| `flash-crowd`, `cost-change`, `mass-departure` and `peak` in `sim` at scale 0.1 | 4d9865c2 | No violation, gate met |
+| The whole runbook, followed literally by a new model on a TLS cluster with playing viewers | 9f7b490e | It worked as written but for [ops-1](bugs/ops-1.md) and [ops-2](bugs/ops-2.md). Alerts, IPv6 and expired credentials were not tried |
+| `tracker-outage` in `sim` at scale 0.05 | About 0b730a2a | Gate met, with 1.46 times the send rate and a rise of 1.6 points. At scale 0.005, two of three seeds miss it with 2.1 |
+
+No new tester has tried the fixes of twin-1 to twin-4 and pace-3. Those of the renumbering and of the withdrawal probe each caused regressions before they held, so expect more bugs there.
