@@ -1,0 +1,1 @@
+"""The tracker protocol, written from docs/protocol.md. It shares no code with the Java programs."""
