@@ -82,11 +82,6 @@ public final class ReplicationHost implements AutoCloseable {
     return messenger;
   }
 
-  /** Returns a messenger whose requests also reach nodes with another founding id. */
-  public Messenger createCrossFoundingMessenger() {
-    return new TransportMessenger(context.transport(), Lane.CROSS_FOUNDING, messengerThreads);
-  }
-
   /**
    * Starts this node's replica of a group, with the same call at first start and at every restart.
    * Blocks while the local snapshot is restored, but does not wait for other nodes. In a group of

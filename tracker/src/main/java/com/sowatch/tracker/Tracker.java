@@ -27,7 +27,6 @@ import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlSettings;
-import com.sowatch.tracker.control.DiscardedFoundings;
 import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.RepeatingTask;
 import com.sowatch.tracker.control.SplitRealigner;
@@ -35,7 +34,6 @@ import com.sowatch.tracker.map.ControlMapCluster;
 import com.sowatch.tracker.map.MapService;
 import com.sowatch.tracker.shard.DataPlane;
 import com.sowatch.tracker.shard.ExchangeHandler;
-import java.io.IOError;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -45,7 +43,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +58,6 @@ public final class Tracker implements AutoCloseable {
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private volatile @Nullable ControlPlane control;
   private Map<String, Access> adminRoutes = Map.of();
-  private boolean isClosed;
 
   private Tracker(TrackerConfig config) throws IOException {
     this.config = config;
@@ -71,12 +67,11 @@ public final class Tracker implements AutoCloseable {
 
   /** Binds every listener and starts the replicas, without waiting for other trackers. */
   public static Tracker start(TrackerConfig config) throws IOException {
-    DiscardedData.finishDiscard(config.dataDirectory());
     var _ = readShardCount(config);
     CompilerThreads.lowerPriority();
     var tracker = new Tracker(config);
     try {
-      tracker.startParts(DiscardedData.findPendingFoundingId(config.dataDirectory()));
+      tracker.startParts();
     } catch (IOException | RuntimeException e) {
       tracker.closeParts();
       throw e;
@@ -107,8 +102,7 @@ public final class Tracker implements AutoCloseable {
 
   /** Hands over leadership, then stops. The data stays. */
   @Override
-  public synchronized void close() {
-    isClosed = true;
+  public void close() {
     try {
       requireNonNull(control).handOverLeadership();
     } catch (InterruptedException _) {
@@ -118,23 +112,7 @@ public final class Tracker implements AutoCloseable {
     LOG.info("tracker {} has stopped", config.nodeId());
   }
 
-  /** Restarts without data, as a member of the founding that has merged this tracker's. */
-  private synchronized void joinFounding(String foundingId) {
-    if (isClosed) {
-      return;
-    }
-    LOG.warn("the cluster was founded twice; restarting without data to join the other founding");
-    closeParts();
-    try {
-      DiscardedData.discardData(config.dataDirectory());
-      startParts(foundingId);
-    } catch (IOException | RuntimeException e) {
-      throw new IOError(e); // An Error ends the process.
-    }
-  }
-
-  /** With {@code foundingId}, the tracker joins only that founding. */
-  private void startParts(@Nullable String foundingId) throws IOException {
+  private void startParts() throws IOException {
     seeds.resolveSeeds();
     addPart(new RepeatingTask("seed-resolver", Duration.ofSeconds(5), seeds::resolveSeeds)).start();
     var traffic = new TrafficRecorder();
@@ -148,12 +126,7 @@ public final class Tracker implements AutoCloseable {
     var identity =
         ClusterIdentity.deriveFromSecrets(keys.getKeyRing().deriveSecrets(IDENTITY_PURPOSE));
     ReplicationHost host = addPart(ReplicationHost.start(createHostSettings(identity)));
-    if (foundingId != null) {
-      host.setFoundingId(foundingId);
-    }
-    var merge = new CompletableFuture<String>();
-    ControlPlane plane =
-        addPart(new ControlPlane(config.createControlSettings(), host, dataPlane, merge::complete));
+    ControlPlane plane = addPart(new ControlPlane(config.createControlSettings(), host, dataPlane));
     boolean isRestart = plane.getLayout().hasValue();
     control = plane;
     // Connections may predate the layout, and so never compare their address with it.
@@ -165,7 +138,7 @@ public final class Tracker implements AutoCloseable {
     var certificateCheck =
         new CertificateCheck(
             adminClient, adminSettings.urls().getFirst(), plane::reportCertificateProblem);
-    plane.start(foundingId == null);
+    plane.start();
 
     startExchangeListener(dataPlane.createExchangeHandler(host.getMessenger()));
 
@@ -207,17 +180,9 @@ public final class Tracker implements AutoCloseable {
         config.datagramAddress(),
         config.replicationAddress(),
         admin.address());
-    var _ =
-        merge.thenAccept(id -> Thread.ofPlatform().name("rejoin").start(() -> joinFounding(id)));
   }
 
-  private void startMapTasks(ControlPlane plane, MapService maps) throws IOException {
-    var discarded =
-        new DiscardedFoundings(plane, maps, DiscardedData.listDirectories(config.dataDirectory()));
-    addPart(
-            new RepeatingTask(
-                "discarded-data", Duration.ofMillis(500), discarded::mergeNextDirectory))
-        .start();
+  private void startMapTasks(ControlPlane plane, MapService maps) {
     var realigner = new SplitRealigner(plane.getStore(), maps::getTopology);
     addPart(
             new RepeatingTask(

@@ -3,37 +3,23 @@ package com.sowatch.cli.tracker;
 import static com.sowatch.cli.tracker.ControlFailureTest.createRegistration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
-import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.admin.ClusterStatus;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
-import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.tracker.map.MapClient;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpTimeoutException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -42,47 +28,21 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Faults during foundings and recoveries, on real processes. */
 @Timeout(300)
 class MembershipFaultTest {
-  /** Puts the three founders in one zone, and each later tracker in its own. */
-  private static final String ZONES_TAG = "zones";
 
   @TempDir Path directory;
   private LocalCluster cluster;
 
   @BeforeEach
-  void startCluster(TestInfo test) throws Exception {
-    boolean hasZones = test.getTags().contains(ZONES_TAG);
+  void startCluster() throws Exception {
     cluster =
         LocalCluster.start(
             new LocalCluster.Settings(directory, 3, 1),
-            nodeId ->
-                hasZones
-                    ? Map.of("zone", "zone-" + Math.max(3, nodeId))
-                    : Map.of("replacement_timeout_seconds", 3));
+            _ -> Map.of("replacement_timeout_seconds", 3));
   }
 
   @AfterEach
   void stopCluster() throws IOException {
     cluster.close();
-  }
-
-  @Test
-  @Execution(ExecutionMode.CONCURRENT)
-  @ExpectedFailure("control-1")
-  void foundingsWithoutZonesOrQuorumKeepBothTitles() throws Exception {
-    cluster.getAdminClient().registerTitle(createRegistration("first"));
-    addFourthTracker();
-    restartFoundersEmpty();
-    cluster.waitUntilReady();
-    cluster.getAdminClient().registerTitle(createRegistration("second"));
-
-    cluster.getTracker(4).start();
-
-    assertThatNoException()
-        .isThrownBy(() ->
-            await()
-                .atMost(Duration.ofSeconds(25))
-                .ignoreExceptions()
-                .until(() -> cluster.getAdminClient().listTitles().size() == 2));
   }
 
   @Test
@@ -99,111 +59,6 @@ class MembershipFaultTest {
         s -> s.nodes().stream().allMatch(node -> node.health().contains("founded twice")));
     assertThatIOException()
         .isThrownBy(() -> cluster.getAdminClient().registerTitle(createRegistration("second")));
-  }
-
-  @Test
-  @Execution(ExecutionMode.CONCURRENT)
-  @Tag(ZONES_TAG)
-  void secondFoundingRejoinsFirstWithItsTitles() throws Exception {
-    CatalogueEntry first = cluster.getAdminClient().registerTitle(createRegistration("first"));
-    MapWriteTest.pushMaps(new MapClient(cluster.getAdminClient()), 50, false);
-    cluster.addTracker();
-    cluster.addTracker();
-    waitForTrackers(5);
-    restartFoundersEmpty();
-    waitForTrackers(3);
-    CatalogueEntry second = cluster.getAdminClient().registerTitle(createRegistration("second"));
-    var runner = CommandRunner.forCluster(cluster);
-    runner.runCommand("policy", "block-peer", "5000000002", "--force");
-    var maps = new MapClient(cluster.getAdminClient());
-    MapWriteTest.pushMaps(maps, 60, false);
-    long secondVersion = MapWriteTest.pushMaps(maps, 70, true);
-
-    cluster.getTracker(4).start();
-    cluster.getTracker(5).start();
-
-    waitForTrackers(5);
-    cluster.waitForStatus(s -> s.nodes().stream().allMatch(n -> n.mapVersion() > secondVersion));
-    assertThat(runner.runCommand("policy", "show")).contains("5000000002");
-    var networkMap = new ByteArrayOutputStream();
-    maps.exportMap("network-map", maps.getActiveVersion().version(), null, networkMap);
-    assertThat(networkMap.toString(StandardCharsets.UTF_8)).contains("0.0.0.0/0");
-    MapWriteTest.pushMaps(maps, 80, true);
-    // No revision of the second founding's only epoch reaches this.
-    assertThat(cluster.waitUntilReady().routingVersion()).isGreaterThan(1L << 32);
-    for (LocalTracker tracker : cluster.getTrackers()) {
-      try (AdminClient client = createClient(tracker)) {
-        assertThat(client.listTitles()).containsExactly(first, second);
-      }
-    }
-  }
-
-  @Test
-  @Execution(ExecutionMode.CONCURRENT)
-  @Tag(ZONES_TAG)
-  void secondFoundingRejoinsFirstWithItsLayout() throws Exception {
-    cluster.addTracker();
-    cluster.addTracker();
-    waitForTrackers(5);
-    var runner = CommandRunner.forCluster(cluster);
-    runner.runCommand("shard", "grow", 2);
-    waitForTrackers(5);
-    restartFoundersEmpty();
-    waitForTrackers(3);
-    cluster.getAdminClient().registerTitle(createRegistration("second"));
-    runner.runCommand("shard", "grow", 3);
-    waitForTrackers(3);
-    runner.runCommand("title", "split", "second", "--partitions", 2);
-    runner.runCommand("node", "drain", 2);
-
-    cluster.getTracker(4).start();
-    cluster.getTracker(5).start();
-
-    waitForTrackers(5);
-    ClusterStatus status = cluster.waitUntilReady();
-    assertThat(status.groups()).hasSize(4);
-    assertThat(status.nodes().get(1).state()).isEqualTo("draining");
-    assertThat(status.hotTitles()).singleElement().matches(title -> title.partitionCount() == 2);
-  }
-
-  @Test
-  @Execution(ExecutionMode.CONCURRENT)
-  @Tag(ZONES_TAG)
-  void mapRequestsWaitForTheMergeOfTheMaps() throws Exception {
-    MapWriteTest.pushMaps(new MapClient(cluster.getAdminClient()), 50, false);
-    cluster.addTracker();
-    cluster.addTracker();
-    waitForTrackers(5);
-    restartFoundersEmpty();
-    waitForTrackers(3);
-    var maps = new MapClient(cluster.getAdminClient());
-    MapWriteTest.pushMaps(maps, 60, false);
-    long secondVersion = MapWriteTest.pushMaps(maps, 70, true);
-    cluster.waitForStatus(s -> s.nodes().stream().allMatch(n -> n.mapVersion() == secondVersion));
-    // Without their files, the founders rejoin but cannot merge the maps.
-    for (int nodeId = 1; nodeId <= 3; nodeId++) {
-      Files.move(getDataDirectory(nodeId).resolve("maps"), directory.resolve("maps-" + nodeId));
-    }
-
-    cluster.getTracker(4).start();
-    cluster.getTracker(5).start();
-    waitForTrackers(5);
-
-    assertThat(sendRequest("DELETE", "/v1/maps/subscription", 30)).isEqualTo(503);
-    assertThat(sendRequest("GET", "/v1/maps/version", 30)).isEqualTo(503);
-    for (String path : List.of("/v1/maps", "/alto/network-map")) {
-      assertThatThrownBy(() -> sendRequest("GET", path, 2))
-          .isInstanceOf(HttpTimeoutException.class);
-    }
-
-    cluster.getTracker(2).kill();
-    try (var discarded = Files.newDirectoryStream(getDataDirectory(2), "discarded-*")) {
-      Path mapDirectory = discarded.iterator().next().resolve("maps");
-      Files.move(directory.resolve("maps-2"), mapDirectory, StandardCopyOption.REPLACE_EXISTING);
-    }
-    cluster.getTracker(2).start();
-    cluster.waitForStatus(s -> s.nodes().stream().allMatch(n -> n.mapVersion() > secondVersion));
-    assertThat(maps.getActiveVersion().version()).isGreaterThan(secondVersion);
   }
 
   @Test
@@ -300,24 +155,6 @@ class MembershipFaultTest {
     tracker.start();
 
     assertThat(cluster.waitUntilReady().nodes()).allMatch(node -> node.health().equals("ready"));
-  }
-
-  private Path getDataDirectory(int nodeId) {
-    return cluster.getTracker(nodeId).getConfig().dataDirectory();
-  }
-
-  /** Returns the status of tracker 1's response. */
-  private int sendRequest(String method, String path, int timeoutSeconds) throws Exception {
-    HttpRequest request =
-        HttpRequest.newBuilder(cluster.getTracker(1).getAdminUrl().resolve(path))
-            .method(method, HttpRequest.BodyPublishers.noBody())
-            .header(
-                "Authorization", "Bearer " + Files.readString(cluster.getCredentialFile()).strip())
-            .timeout(Duration.ofSeconds(timeoutSeconds))
-            .build();
-    try (var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
-    }
   }
 
   private AdminClient createClient(LocalTracker tracker) throws IOException {

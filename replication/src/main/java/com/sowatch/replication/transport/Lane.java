@@ -9,7 +9,5 @@ public enum Lane {
   /** Snapshot transfers. */
   SNAPSHOT,
   /** Requests of the {@link com.sowatch.replication.Messenger}. */
-  MESSENGER,
-  /** Like {@link #MESSENGER}, but exempt from the {@link FoundingGuard}. */
-  CROSS_FOUNDING
+  MESSENGER
 }

@@ -198,8 +198,7 @@ public final class Transport implements AutoCloseable {
   }
 
   private Link createLink(LinkKey key) {
-    FoundingGuard linkGuard = key.lane == Lane.CROSS_FOUNDING ? new FoundingGuard() : guard;
-    return new Link(settings, linkGuard, key.nodeId, key.lane, loops.next());
+    return new Link(settings, guard, key.nodeId, key.lane, loops.next());
   }
 
   private CompletableFuture<byte[]> invokeLocalHandler(

@@ -118,11 +118,7 @@ public final class BackupRoutes {
       extractArchive(call.getRequestBody());
       try {
         table = new ControlBackup(stagingDirectory.resolve(ControlBackup.FILE_NAME));
-        mapBackup =
-            new MapBackup(
-                stagingDirectory.resolve(MapBackup.DIRECTORY_NAME),
-                table,
-                /* mayPrecedeTable= */ true);
+        mapBackup = new MapBackup(stagingDirectory.resolve(MapBackup.DIRECTORY_NAME), table);
       } catch (IOException e) {
         throw describeUnusableBackup(e);
       }

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,20 +49,11 @@ public final class ControlPlane implements AutoCloseable {
   private final NodeAnnouncer announcer;
   private final DuplicateIdDetector duplicates;
   private final List<RepeatingTask> tasks;
-  private boolean mayFoundCluster;
   private long appliedRevision = -1;
   private volatile @Nullable RoutingTable routing;
 
-  /**
-   * Loads the stored copy of the control table. Nothing runs until {@link #start}.
-   *
-   * @param mergeListener gets the id of a founding that has merged this node's; it must not block
-   */
-  public ControlPlane(
-      ControlSettings settings,
-      ReplicationHost host,
-      DataPlane dataPlane,
-      Consumer<String> mergeListener)
+  /** Loads the stored copy of the control table. Nothing runs until {@link #start}. */
+  public ControlPlane(ControlSettings settings, ReplicationHost host, DataPlane dataPlane)
       throws IOException {
     this.settings = settings;
     this.dataPlane = dataPlane;
@@ -89,19 +79,12 @@ public final class ControlPlane implements AutoCloseable {
     if (settings.seedIds().size() > 1) {
       store.getServer().guardFounding(announcer);
     }
-    var merger =
-        new FoundingMerger(store, layout, new NodeRpc(host.createCrossFoundingMessenger()));
-    merger.registerHandlers(rpc, mergeListener);
     var reconciler = new RepeatingTask("reconciler", STEP_INTERVAL, this::applyState);
     store.addListener(reconciler::wakeUp);
     tasks =
         List.of(
             reconciler,
             new RepeatingTask("controller", STEP_INTERVAL, controller::runStep),
-            new RepeatingTask(
-                "founding-merger",
-                Duration.ofMillis(500),
-                () -> merger.mergeFoundings(controller.getUnreachableIds())),
             new RepeatingTask("registration", Duration.ofMillis(500), this::registerNode),
             new RepeatingTask("announcer", Duration.ofMillis(500), this::announceNode),
             new RepeatingTask("disk-probe", DiskProbe.INTERVAL, diskProbe::writeFile),
@@ -109,17 +92,10 @@ public final class ControlPlane implements AutoCloseable {
             new RepeatingTask("load-sampler", Duration.ofSeconds(1), reporter::sampleShards));
   }
 
-  /** Without {@code mayFoundCluster}, a founder that has no data waits for a member. */
-  public void start(boolean mayFoundCluster) {
-    this.mayFoundCluster = mayFoundCluster;
+  public void start() {
     foundControlGroup();
     store.start();
     tasks.forEach(RepeatingTask::start);
-  }
-
-  /** Returns whether this node has left a second founding, and no leader has answered it since. */
-  public boolean isRejoining() {
-    return !mayFoundCluster && store.getConfirmationAgeMs() == Long.MAX_VALUE;
   }
 
   public int getNodeId() {
@@ -248,7 +224,7 @@ public final class ControlPlane implements AutoCloseable {
 
   private void foundControlGroup() {
     List<Integer> founderIds = Layout.chooseControlFounders(settings.seedIds());
-    if (mayFoundCluster && !layout.hasValue() && founderIds.contains(getNodeId())) {
+    if (!layout.hasValue() && founderIds.contains(getNodeId())) {
       replicas.foundControlGroup(founderIds);
     }
   }

@@ -7,7 +7,6 @@ import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.ReplicationHost;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,19 +24,14 @@ final class ControlServer {
       new NodeRpc.Method<>(
           "control.commit", Transaction.class, Boolean.class, Duration.ofSeconds(3));
 
-  /** The id of the founding that merges this one. */
-  static final String SEAL_KEY = "control/seal";
-
   private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
   private static final int PAGE_CHAR_COUNT = 256 << 10;
-  private static final Duration SUSPENSION_DURATION = Duration.ofSeconds(10);
   private static final int LONG_POLL_MS = 1_000;
 
   private final ControlTable copy;
   private final AtomicReference<CompletableFuture<Boolean>> nextChange =
       new AtomicReference<>(new CompletableFuture<>());
   private volatile @Nullable Voter voter;
-  private volatile Suspension suspension = new Suspension("", 0);
   private volatile @Nullable ReplicationHost guardedHost;
   private volatile @Nullable NodeAnnouncer announcer;
 
@@ -45,8 +39,6 @@ final class ControlServer {
   record FetchRequest(long afterRevision, boolean waitsForChange) {}
 
   record FetchResponse(boolean isLeader, ControlTable.Page page) {}
-
-  private record Suspension(String cause, long endNs) {}
 
   /** {@code openTerm} is the last term in which {@link #openLeadership} completed. */
   private record Voter(ControlMachine machine, Replica replica, long openTerm) {
@@ -90,30 +82,11 @@ final class ControlServer {
     return id != null ? id : copy.getEntry(TermOpening.FOUNDING_ID_KEY).value();
   }
 
-  /** Commits the table's last transaction, so that the founding {@code targetId} can merge it. */
-  boolean sealTable(String targetId) throws InterruptedException {
-    return commitUnlessSealed(new Transaction(Map.of(), Map.of(SEAL_KEY, targetId)));
-  }
-
-  /** Refuses writes for a while, since the operator may keep another founding. */
-  void suspendWrites(String cause) {
-    suspension = new Suspension(cause, System.nanoTime() + SUSPENSION_DURATION.toNanos());
-  }
-
   /** Describes another founding because of which writes are refused, or returns an empty string. */
   String findFoundingConflict() {
-    if (copy.getEntry(SEAL_KEY).value() != null) {
-      return "the cluster was founded twice, and this node waits to join the other founding";
-    }
-    Suspension current = suspension;
-    if (!current.cause.isEmpty() && System.nanoTime() - current.endNs < 0) {
-      return current.cause;
-    }
     ReplicationHost host = guardedHost;
     Integer nodeId = host == null ? null : host.findConflictingNodeId();
-    // FoundingMerger decides about this cluster's own members.
-    Layout layout = nodeId == null ? null : ControlBackup.parseLayout(copy);
-    return nodeId == null || (layout != null && layout.getMemberIds().contains(nodeId))
+    return nodeId == null
         ? ""
         : "the cluster was founded twice, and node " + nodeId + " belongs to the other founding";
   }
@@ -204,17 +177,12 @@ final class ControlServer {
     if (!conflict.isEmpty()) {
       throw new ReplicationException(conflict);
     }
-    return commitUnlessSealed(transaction);
-  }
-
-  private boolean commitUnlessSealed(Transaction transaction) throws InterruptedException {
     Voter current = voter;
     if (current == null || !current.isOpen()) {
       throw new ReplicationException("not the leader of the control group");
     }
     return NodeRpc.awaitResult(
-        current.machine.proposeTransaction(
-            current.replica, current.openTerm, transaction.withExpectedRevision(SEAL_KEY, 0)));
+        current.machine.proposeTransaction(current.replica, current.openTerm, transaction));
   }
 
   private void signalChange() {

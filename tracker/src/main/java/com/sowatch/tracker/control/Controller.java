@@ -56,7 +56,6 @@ final class Controller implements AutoCloseable {
   private UnusableReplicaDetector unusableReplicas;
   private VoterPlanner voterPlanner;
   private List<Integer> leaderHints = List.of();
-  private volatile List<Integer> unreachableIds = List.of();
   private long nextPollMs = Long.MIN_VALUE;
   private long nextSuccessorPlanMs = Long.MIN_VALUE;
   private long nextReachabilityCheckMs;
@@ -98,13 +97,11 @@ final class Controller implements AutoCloseable {
     if (!layout.hasValue()) {
       if (reports.keySet().containsAll(settings.seedIds())) {
         List<TrackerNode> founders = reports.values().stream().map(NodeReport::node).toList();
-        FoundingMerger.reserveRandomIds(store, founders);
         layout.createValue(Layout.foundCluster(founders, settings.shardCount()));
       }
       return;
     }
     var view = new ClusterView(layout.getValue(), reports);
-    unreachableIds = nodeIds.stream().filter(id -> !reports.containsKey(id)).toList();
     leaderHints = view.findShardLeaderIds();
     nextPollMs = nowMs + POLL_INTERVAL_MS;
     advanceAddition(view, nowMs);
@@ -144,11 +141,6 @@ final class Controller implements AutoCloseable {
         .filter(group -> ReplicaPlanner.isChangeDue(view, group))
         .forEach(group -> changeMembers(view, group));
     checkReachability(view, nowMs);
-  }
-
-  /** Returns the members that did not answer the latest poll. */
-  List<Integer> getUnreachableIds() {
-    return unreachableIds;
   }
 
   @Override

@@ -90,11 +90,6 @@ public record SplitRealigner(ControlStore store, Supplier<Topology> topologies) 
     });
   }
 
-  /** Makes the control leader divide all split titles anew, whatever map it has. */
-  static void requestRealignment(ControlStore.Draft draft) {
-    draft.putValue(SAMPLE_KEY, Json.toText(new CodeSample(-1, 0, Map.of(), null)));
-  }
-
   private static boolean isUpdateDue(@Nullable String sample, Topology topology) {
     CodeSample old = sample == null ? null : Json.MAPPER.readValue(sample, CodeSample.class);
     return old == null || !old.advanceTo(topology).equals(old);

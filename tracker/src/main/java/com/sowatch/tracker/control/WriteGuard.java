@@ -35,7 +35,7 @@ public final class WriteGuard {
   private long baseRevision;
   private boolean mayHaveCommitted;
 
-  /** A request that wrote a subject's key, the key's previous revision, and the Unix time. */
+  /** A request that wrote a subject's key, and the key's previous revision. */
   private record Claim(String requestId, long previousRevision, @Nullable Long timeMs) {}
 
   private WriteGuard(
@@ -136,14 +136,6 @@ public final class WriteGuard {
       throw new UncheckedIOException(
           new HttpError(503, "the client has closed its connection, so the request was abandoned"));
     }
-  }
-
-  /** Returns the Unix time of the latest write to {@code subject}, or 0. */
-  static long findWriteTimeMs(ControlTable table, String subject) {
-    return parseClaims(table.getEntry(KEY_PREFIX + subject)).stream()
-        .findFirst()
-        .map(Claim::timeMs)
-        .orElse(0L);
   }
 
   public String getRequestId() {

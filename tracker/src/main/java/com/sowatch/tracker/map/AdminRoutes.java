@@ -61,17 +61,12 @@ record AdminRoutes(
   /** A tracker that is cut off or behind answers 503, so that the client asks the next one. */
   private MapVersion readCurrentVersion() throws IOException, InterruptedException {
     cluster.confirmLocalValues();
-    replica.awaitHead(cluster.readLocalValues(MapPublisher.HEAD_KEY).get(MapPublisher.HEAD_KEY));
-    return replica.awaitRequiredVersion(cluster.findMinVersion());
+    return replica.awaitHead(
+        cluster.readLocalValues(MapPublisher.HEAD_KEY).get(MapPublisher.HEAD_KEY));
   }
 
   private void sendVersion(HttpCall call) throws IOException {
-    long minVersion = cluster.findMinVersion();
-    VersionInfo info = replica.getActive().info();
-    if (info.version() < minVersion) {
-      throw new HttpError(503, "this tracker lacks the merged maps of a second founding");
-    }
-    call.sendJson(info);
+    call.sendJson(replica.getActive().info());
   }
 
   /** A version that this tracker has reached is immutable, and so needs no control group. */

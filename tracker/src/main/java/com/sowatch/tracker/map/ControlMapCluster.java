@@ -29,12 +29,6 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
   /** Present while viewers may have seen a higher version, which the control group has lost. */
   public static final String RENUMBERING_KEY = "maps/renumbering";
 
-  /** The Unix time in ms until which requests wait for the maps of a second founding. */
-  public static final String PENDING_MERGE_KEY = "maps/pending-merge";
-
-  /** The lowest version above those of this cluster and of a second founding at their merge. */
-  public static final String MIN_VERSION_KEY = "maps/min-version";
-
   /** Returns the version that a value of {@link #HEAD_KEY} names, or 0 for null. */
   public static long parseHeadVersion(@Nullable String head) {
     return VersionInfo.parseVersion(head);
@@ -98,27 +92,7 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
     if (!diskProblem.isEmpty()) {
       throw new HttpError(503, "tracker " + plane.getNodeId() + ": " + diskProblem);
     }
-    WriteGuard guard = callControlGroup(() -> WriteGuard.fromCall(call, plane.getStore()));
-    String expiryMs = plane.getStore().getValue(PENDING_MERGE_KEY);
-    if (expiryMs != null && !hasExpired(expiryMs)) {
-      throw new HttpError(503, "the maps of a second founding are being merged; try again");
-    }
-    return guard;
-  }
-
-  @Override
-  public long findMinVersion() throws IOException {
-    if (plane.isRejoining()) {
-      throw new HttpError(503, "this tracker is rejoining its cluster; try again");
-    }
-    String minVersion = plane.getStore().getValue(MIN_VERSION_KEY);
-    String expiryMs = plane.getStore().getValue(PENDING_MERGE_KEY);
-    boolean isMergeAbandoned = expiryMs != null && hasExpired(expiryMs);
-    return minVersion == null || isMergeAbandoned ? 0 : Long.parseLong(minVersion);
-  }
-
-  private static boolean hasExpired(String expiryMs) {
-    return System.currentTimeMillis() >= Long.parseLong(expiryMs);
+    return callControlGroup(() -> WriteGuard.fromCall(call, plane.getStore()));
   }
 
   @Override

@@ -1,16 +1,13 @@
 package com.sowatch.tracker.map;
 
 import com.google.common.primitives.Longs;
-import com.sowatch.alto.MapSources;
 import com.sowatch.tracker.control.ControlBackup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +21,13 @@ public final class MapBackup {
 
   /**
    * Throws {@link IOException} unless {@code directory} yields the version that {@code table} names
-   * or, if {@code mayPrecedeTable}, is an intact copy from before that version.
+   * or is an intact copy from before that version.
    */
-  public MapBackup(Path directory, ControlBackup table, boolean mayPrecedeTable)
-      throws IOException {
+  public MapBackup(Path directory, ControlBackup table) throws IOException {
     String head = table.getValues(MapPublisher.HEAD_KEY).get(MapPublisher.HEAD_KEY);
     version = recoverVersion(new MapStore(directory), head);
     headVersion = VersionInfo.parseVersion(head);
-    if (version.getVersion() < headVersion && !(mayPrecedeTable && isLastVersionOf(directory))) {
+    if (version.getVersion() < headVersion && !isLastVersionOf(directory)) {
       throw new IOException("map version " + headVersion + " is missing or damaged");
     }
     subscriptions = Subscriptions.parseSubscriptions(table::getValues);
@@ -62,20 +58,6 @@ public final class MapBackup {
   /** Returns the version that the table names if the backup lacks it, else 0. */
   public long getMissingVersion() {
     return headVersion > getVersion() ? headVersion : 0;
-  }
-
-  /** Returns {@code base} with this backup's sources {@code names}, or without those it lacks. */
-  MapSources replaceSources(MapSources base, List<String> names) {
-    var result = new TreeMap<>(base.sourcesByName());
-    for (String name : names) {
-      var source = version.sources().sourcesByName().get(name);
-      if (source != null) {
-        result.put(name, source);
-      } else if (!subscriptions.containsKey(name) && !name.equals(MapSources.OPERATOR)) {
-        result.remove(name);
-      }
-    }
-    return new MapSources(result);
   }
 
   public long getVersion() {

@@ -57,9 +57,6 @@ public interface MapCluster {
   /** Returns whether a leader has confirmed the local replica since this tracker started. */
   boolean hasConfirmedLocalValues();
 
-  /** Returns the version that a read must await, since a merged founding has served those below. */
-  long findMinVersion() throws IOException;
-
   WriteGuard createGuard(HttpCall call) throws IOException;
 
   /** See {@link ControlStore#runTransaction}. After status 503, the outcome is unknown. */

@@ -81,8 +81,7 @@ final class MapPublisher {
 
   /** Returns a version at least as new as any that was committed before the call. */
   MapVersion readLatestVersion() throws IOException, InterruptedException {
-    replica.awaitHead(cluster.readLatestValue(HEAD_KEY));
-    return replica.awaitRequiredVersion(cluster.findMinVersion());
+    return replica.awaitHead(cluster.readLatestValue(HEAD_KEY));
   }
 
   /** Like {@link #readLatestVersion}, but accepts the loss of versions that no tracker offers. */

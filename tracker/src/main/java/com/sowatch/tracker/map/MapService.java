@@ -157,33 +157,6 @@ public final class MapService implements AutoCloseable {
         });
   }
 
-  /**
-   * Once for each {@code foundingId}, publishes the sources {@code names} of a second founding with
-   * this cluster's others, under a number above those of both.
-   */
-  public void mergeMaps(MapBackup backup, List<String> names, String foundingId, WriteGuard guard)
-      throws IOException, InterruptedException {
-    String key = "maps/merged/" + foundingId;
-    if ((backup.getVersion() == 0 && names.isEmpty()) || cluster.readLatestValue(key) != null) {
-      return;
-    }
-    long headVersion = VersionInfo.parseVersion(cluster.readLatestValue(MapPublisher.HEAD_KEY));
-    publisher.publishSnapshot(
-        Math.max(System.currentTimeMillis(), Math.max(backup.getVersion(), headVersion) + 1),
-        RequestResults.deriveRequestId(guard),
-        "merge of a second founding's version " + backup.getVersion(),
-        () -> backup.replaceSources(publisher.readRecoverableVersion().sources(), names),
-        (table, _) -> {
-          if (table.getValue(key) != null) {
-            throw new HttpError(409, "another tracker has merged the second founding's maps");
-          }
-          table.putValue(key, "");
-          table.putValue(ControlMapCluster.PENDING_MERGE_KEY, null);
-          names.forEach(name ->
-              Subscriptions.putSubscription(table, guard, name, backup.subscriptions.get(name)));
-        });
-  }
-
   /** Publishes the surviving maps again, numbered as in {@link #restoreMaps}. */
   private void renumberAfterRecovery() throws IOException, InterruptedException {
     String key = ControlMapCluster.RENUMBERING_KEY;

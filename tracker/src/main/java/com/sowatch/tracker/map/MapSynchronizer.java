@@ -53,10 +53,11 @@ final class MapSynchronizer {
    * asks the control group, since the tracker may have started from an old or empty disk.
    */
   MapVersion awaitLocalHead() throws IOException, InterruptedException {
-    replica.awaitHead(
-        hasCaughtUp ? readLocalHead() : cluster.readLatestValue(MapPublisher.HEAD_KEY));
+    MapVersion version =
+        replica.awaitHead(
+            hasCaughtUp ? readLocalHead() : cluster.readLatestValue(MapPublisher.HEAD_KEY));
     hasCaughtUp = true;
-    return replica.awaitRequiredVersion(cluster.findMinVersion());
+    return version;
   }
 
   private @Nullable String readLocalHead() {

@@ -180,11 +180,6 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
-    public long findMinVersion() {
-      return 0;
-    }
-
-    @Override
     public void reportProblem(String problem) {
       this.problem = problem;
     }
