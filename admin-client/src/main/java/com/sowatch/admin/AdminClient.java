@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -142,6 +143,51 @@ public final class AdminClient implements AutoCloseable {
       throws IOException {
     String path = "/v1/catalogue/records?name=" + encodeText(name);
     return List.of(getJsonOrStale(path, TitleRecord[].class, staleListener));
+  }
+
+  /** Returns what has changed since {@code position}, or a snapshot. */
+  public CatalogueUpdate pollCatalogue(String followerId, @Nullable CataloguePosition position)
+      throws IOException {
+    List<CatalogueUpdate> pages = new ArrayList<>();
+    do {
+      var poll =
+          new CataloguePoll(
+              followerId, position, pages.isEmpty() ? null : pages.getLast().cursor());
+      pages.add(
+          readJson(
+              sendRequest(
+                  "/v1/catalogue/polls",
+                  createJsonRequest("POST", poll)
+                      .andThen(request -> request.timeout(READ_TIMEOUT))),
+              CatalogueUpdate.class));
+    } while (pages.getLast().cursor() != null);
+    return CatalogueUpdate.joinPages(pages);
+  }
+
+  /**
+   * Reports {@code records} that the catalogue does not include, and returns those that await the
+   * operator's decision. The others are resolved.
+   */
+  public List<SignedTitleRecord> reportDivergedRecords(
+      String followerId, List<SignedTitleRecord> records, Set<String> withdrawnNames)
+      throws IOException {
+    List<SignedTitleRecord> pending = new ArrayList<>();
+    for (int start = 0; start < records.size(); start += SignedTitleRecord.MAX_BATCH_SIZE) {
+      List<SignedTitleRecord> batch =
+          records.subList(
+              start, Math.min(records.size(), start + SignedTitleRecord.MAX_BATCH_SIZE));
+      Set<String> names =
+          batch.stream()
+              .map(signed -> signed.record().entry().name())
+              .filter(withdrawnNames::contains)
+              .collect(Collectors.toSet());
+      var report = new DivergenceReport(followerId, batch, names);
+      for (int index :
+          sendUnguardedJson("POST", "/v1/catalogue/diverged-records", report, int[].class)) {
+        pending.add(batch.get(index));
+      }
+    }
+    return pending;
   }
 
   public CatalogueChanges fetchCatalogueChanges(long afterRevision) throws IOException {

@@ -1,0 +1,35 @@
+package com.sowatch.admin;
+
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A follower's request for one page of the catalogue.
+ *
+ * @param position of the follower's copy, whose withdrawals it thereby confirms; null for a
+ *     snapshot
+ * @param cursor from the previous page
+ */
+public record CataloguePoll(
+    String followerId, @Nullable CataloguePosition position, @Nullable Cursor cursor) {
+  private static final Pattern FOLLOWER_ID = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,200}");
+
+  /** The last record of a page, in the history that includes {@code head}. */
+  public record Cursor(CataloguePosition head, long sequence, int titleId) {
+    public Cursor {
+      if (head == null) {
+        throw new IllegalArgumentException("cursor.head is required");
+      }
+    }
+  }
+
+  public CataloguePoll {
+    checkFollowerId(followerId);
+  }
+
+  static void checkFollowerId(String followerId) {
+    if (followerId == null || !FOLLOWER_ID.matcher(followerId).matches()) {
+      throw new IllegalArgumentException("follower_id must have 1 to 200 printable characters");
+    }
+  }
+}

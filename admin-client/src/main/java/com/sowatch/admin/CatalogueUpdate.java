@@ -1,0 +1,57 @@
+package com.sowatch.admin;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a {@link CataloguePoll}.
+ *
+ * @param position of a copy that has applied all pages
+ * @param isSnapshot whether {@code records} are the whole catalogue, since the poll's position is
+ *     null or not in the trackers' history
+ * @param isCurrent false if the tracker is cut off from the control leader
+ * @param isDiverged whether followers have reported records that await the operator's decision
+ * @param resolutionId changes whenever the operator imports or discards such records
+ * @param withdrawnNames the names of such records that the operator has withdrawn
+ * @param keyId the key that signed the records
+ * @param clusterId the configured {@code cluster_id}
+ * @param samplePass an expired access pass under the active key
+ * @param cursor where the next page starts; null on the last one
+ */
+public record CatalogueUpdate(
+    List<SignedTitleRecord> records,
+    CataloguePosition position,
+    boolean isSnapshot,
+    boolean isCurrent,
+    boolean isDiverged,
+    String resolutionId,
+    Set<String> withdrawnNames,
+    int keyId,
+    String clusterId,
+    String samplePass,
+    VersionTime versionTime,
+    CataloguePoll.@Nullable Cursor cursor) {
+  /** Returns all {@code pages} of one poll as one, with the latest record of each id. */
+  static CatalogueUpdate joinPages(List<CatalogueUpdate> pages) {
+    Map<Integer, SignedTitleRecord> records = new LinkedHashMap<>();
+    pages.forEach(page -> page.records.forEach(each -> records.put(each.record().getId(), each)));
+    CatalogueUpdate last = pages.getLast();
+    return new CatalogueUpdate(
+        new ArrayList<>(records.values()),
+        last.position,
+        pages.getFirst().isSnapshot,
+        pages.stream().allMatch(CatalogueUpdate::isCurrent),
+        last.isDiverged,
+        last.resolutionId,
+        last.withdrawnNames,
+        pages.getFirst().keyId,
+        last.clusterId,
+        last.samplePass,
+        last.versionTime,
+        null);
+  }
+}
