@@ -1,0 +1,1 @@
+"""Starts Sowatch's programs as processes, and injects faults. See ../README.md."""

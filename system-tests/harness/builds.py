@@ -1,0 +1,52 @@
+"""The build under test, and the release from which it upgrades."""
+
+import os
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+SUITE_DIRECTORY = Path(__file__).resolve().parents[1]
+PROJECT_DIRECTORY = SUITE_DIRECTORY.parent
+PREVIOUS_RELEASE_COMMIT = "dc6fd203"
+BUILD_VARIABLE = "SYSTEM_TEST_BUILD"
+
+
+@dataclass(frozen=True)
+class Build:
+    directory: Path
+
+    @property
+    def launcher(self) -> Path:
+        return self.directory / "bin/sowatch"
+
+    @property
+    def class_path(self) -> str:
+        return str(self.directory / "cli/target/lib/*")
+
+    def compile_program(self) -> None:
+        subprocess.run([self.launcher, "--version"], check=True, stdout=subprocess.DEVNULL)
+
+
+BUILD = Build(Path(os.environ.get(BUILD_VARIABLE, PROJECT_DIRECTORY)))
+PREVIOUS_RELEASE = Build(PROJECT_DIRECTORY / "target/releases" / PREVIOUS_RELEASE_COMMIT)
+
+
+def compile_previous_release() -> None:
+    if not PREVIOUS_RELEASE.directory.exists():
+        staging_directory = PREVIOUS_RELEASE.directory.with_suffix(".staging")
+        staging_directory.mkdir(parents=True, exist_ok=True)
+        archive = subprocess.check_output(
+            ["git", "-C", PROJECT_DIRECTORY, "archive", PREVIOUS_RELEASE_COMMIT]
+        )
+        subprocess.run(["tar", "-x", "-C", staging_directory], input=archive, check=True)
+        staging_directory.rename(PREVIOUS_RELEASE.directory)
+    PREVIOUS_RELEASE.compile_program()
+
+
+def find_java_home() -> Path:
+    """Returns the directory of JDK 25."""
+    for directory in [Path(os.environ.get("JAVA_HOME", "")), *Path("/usr/lib/jvm").glob("*")]:
+        release_file = directory / "release"
+        if release_file.is_file() and 'JAVA_VERSION="25' in release_file.read_text():
+            return directory
+    raise FileNotFoundError("JDK 25 is neither in JAVA_HOME nor in /usr/lib/jvm")
