@@ -6,6 +6,7 @@ import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Title;
+import com.sowatch.server.content.TitleFileSource;
 import com.sowatch.server.media.TitleSource;
 import com.sowatch.server.publishing.PublishRequest;
 import com.sowatch.server.publishing.Publisher;
@@ -45,7 +46,8 @@ public final class PublishCommand implements Callable<Integer> {
       paramLabel = "PATH",
       arity = "0..*",
       description =
-          "A video file, a directory of HLS or DASH output, or its master playlist or MPD.")
+          "A video file, a directory of HLS or DASH output, its master playlist or MPD, or a"
+              + " server's ID.title file.")
   List<Path> paths = new ArrayList<>();
 
   @Option(
@@ -166,6 +168,10 @@ public final class PublishCommand implements Callable<Integer> {
     Arguments.checkRange("--piece-bytes", length.orElse(1), 1, Title.MAX_PIECE_BYTES);
     List<PublishRequest> requests = new ArrayList<>();
     for (Path path : allPaths) {
+      if (name == null && Files.isReadable(path) && TitleFileSource.isTitleFile(path)) {
+        throw new IllegalArgumentException(
+            path + " is a title file, which stores no name; publish it alone, with --name");
+      }
       requests.add(
           new PublishRequest(
               path, name == null ? getName(path) : name, length, computeBitsPerSecond(path)));

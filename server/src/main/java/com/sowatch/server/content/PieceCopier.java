@@ -62,8 +62,15 @@ public final class PieceCopier {
         throw new IOException(extent.file() + " changed while it was being read");
       }
     }
-    return Manifest.fromHashes(
-        layout.byteCount(), layout.pieceBytes(), copier.hashes.array(), source.index());
+    Manifest manifest =
+        Manifest.fromHashes(
+            layout.byteCount(), layout.pieceBytes(), copier.hashes.array(), source.index());
+    if (source.expectedDigest() != null && !source.expectedDigest().equals(manifest.getDigest())) {
+      throw new IOException(
+          source.extents().getFirst().file()
+              + " is damaged: its content differs from its manifest; use another server's copy");
+    }
+    return manifest;
   }
 
   private void copyRemainingPieces() {

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -55,6 +56,10 @@ record TitleFile(Path path, Manifest.Layout layout, boolean isSealed)
     return titleId >= 0 && titleId <= Limits.MAX_TITLE_ID
         ? OptionalInt.of(titleId)
         : OptionalInt.empty();
+  }
+
+  static boolean hasMagic(Path path) throws IOException {
+    return Arrays.equals(MoreFiles.asByteSource(path).slice(0, MAGIC.length).read(), MAGIC);
   }
 
   static long getContentOffset(Manifest.Layout layout) {

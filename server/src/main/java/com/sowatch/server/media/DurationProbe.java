@@ -35,15 +35,16 @@ final class DurationProbe {
    * Reads an MP4 header in this process, and leaves other containers and fragmented MP4 to {@code
    * ffprobe}. That takes about 0.1 s, so it is skipped for one piece, which has no pace to keep.
    */
-  static OptionalDouble findSeconds(Path file, int pieceCount) throws IOException {
-    OptionalDouble seconds = readMp4Header(file);
-    return seconds.isPresent() || pieceCount == 1 ? seconds : runFfprobe(file);
+  static OptionalDouble findSeconds(Path file, long offset, int pieceCount) throws IOException {
+    OptionalDouble seconds = readMp4Header(file, offset);
+    return seconds.isPresent() || pieceCount == 1 ? seconds : runFfprobe(file, offset);
   }
 
-  private static OptionalDouble readMp4Header(Path file) throws IOException {
+  private static OptionalDouble readMp4Header(Path file, long offset) throws IOException {
     var metadata = new Metadata();
     var isFragmented = new AtomicBoolean();
     try (InputStream input = new BufferedInputStream(new FileInputStream(file.toFile()))) {
+      input.skipNBytes(offset);
       Mp4Reader.extract(
           input,
           new Mp4BoxHandler(metadata) {
@@ -71,12 +72,14 @@ final class DurationProbe {
     }
   }
 
-  private static OptionalDouble runFfprobe(Path file) throws IOException {
+  private static OptionalDouble runFfprobe(Path file, long offset) throws IOException {
     Process process;
     try {
       process =
           new ProcessBuilder(
                   "ffprobe",
+                  "-skip_initial_bytes",
+                  Long.toString(offset),
                   "-format_whitelist",
                   FORMATS,
                   "-show_entries",

@@ -17,8 +17,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param extents in the order of their offsets; the bytes between them are zeros
  * @param index null for a single file
+ * @param expectedDigest of the manifest that the bytes must have, if the source stores one
  */
-public record TitleSource(Manifest.Layout layout, List<Extent> extents, @Nullable FileIndex index) {
+public record TitleSource(
+    Manifest.Layout layout,
+    List<Extent> extents,
+    @Nullable FileIndex index,
+    @Nullable String expectedDigest) {
+  public TitleSource(Manifest.Layout layout, List<Extent> extents, @Nullable FileIndex index) {
+    this(layout, extents, index, null);
+  }
+
   /** The bytes of a file from {@code fileOffset} to its end, and their offset in the title. */
   public record Extent(Path file, FileStamp stamp, long fileOffset, long titleOffset) {
     public long getTitleEnd() {
@@ -56,7 +65,9 @@ public record TitleSource(Manifest.Layout layout, List<Extent> extents, @Nullabl
           .mapToDouble(durationMs -> layout.pieceBytes() * 8_000.0 / durationMs)
           .max();
     }
-    return DurationProbe.findSeconds(extents.getFirst().file(), layout.getPieceCount()).stream()
+    Extent extent = extents.getFirst();
+    return DurationProbe.findSeconds(extent.file(), extent.fileOffset(), layout.getPieceCount())
+        .stream()
         .map(seconds -> layout.byteCount() * 8 / seconds)
         .findAny();
   }

@@ -3,6 +3,7 @@ package com.sowatch.server.publishing;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Title;
+import com.sowatch.server.content.TitleFileSource;
 import com.sowatch.server.media.TitleSource;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,12 +15,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * One title to publish. An empty setting keeps the value of the name's earlier title.
  *
- * @param path as for {@link TitleSource#readPath}
+ * @param path a server's title file, or as for {@link TitleSource#readPath}
  * @param bitsPerSecond empty to take it from the playlists or the file
  */
 public record PublishRequest(
     Path path, String name, OptionalInt pieceBytes, OptionalDouble bitsPerSecond) {
   TitleSource readSource(@Nullable CatalogueEntry existing) throws IOException {
+    if (TitleFileSource.isTitleFile(path)) {
+      return TitleFileSource.readSource(path, pieceBytes);
+    }
     int inheritedBytes =
         existing == null ? Title.DEFAULT_PIECE_BYTES : existing.title().pieceBytes();
     return TitleSource.readPath(path, pieceBytes.orElse(inheritedBytes));

@@ -20,6 +20,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -59,6 +60,34 @@ class PublisherTest {
   void stopTracker() {
     client.close();
     http.close();
+  }
+
+  @Test
+  void titleFileIsPublishedWithItsOwnManifest() throws IOException {
+    String digest = records.getFirst().entry().manifestDigest();
+    records = List.of();
+    firstId = 1;
+
+    assertThat(publishTitleFile().manifestDigest()).isEqualTo(digest);
+    assertThat(directory.resolve("content/1.title"))
+        .hasSize(Files.size(directory.resolve("content/0.title")));
+  }
+
+  @Test
+  void damagedTitleFileIsRefused() throws IOException {
+    Path file = directory.resolve("content/0.title");
+    byte[] bytes = Files.readAllBytes(file);
+    records = List.of();
+
+    for (int index : List.of(0, 50, bytes.length - 1)) {
+      byte[] damaged = bytes.clone();
+      damaged[index] ^= 1;
+      Files.write(file, damaged);
+      assertThatThrownBy(this::publishTitleFile).hasMessageContaining("is damaged");
+    }
+    Files.write(file, Arrays.copyOf(bytes, bytes.length - 1));
+    assertThatThrownBy(this::publishTitleFile).hasMessageContaining("is damaged");
+    assertThat(registrationCount).hasValue(1);
   }
 
   @Test
@@ -156,6 +185,16 @@ class PublisherTest {
                 .toList(),
             results::add);
     return results;
+  }
+
+  private CatalogueEntry publishTitleFile() throws IOException {
+    Path content = directory.resolve("content");
+    var request =
+        new PublishRequest(
+            content.resolve("0.title"), "film", OptionalInt.empty(), OptionalDouble.empty());
+    List<Publisher.Result> results = new ArrayList<>();
+    new Publisher(client, content, null).publishTitles(List.of(request), results::add);
+    return results.getFirst().entry();
   }
 
   private CatalogueEntry publishTitle() throws IOException {
