@@ -16,6 +16,7 @@ import com.sowatch.server.catalogue.TitleSynchronizer;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.http.PieceServer;
+import com.sowatch.source.http.TitleStatus;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.net.TcpListener;
@@ -109,8 +110,7 @@ public final class ContentServer implements AutoCloseable {
     Path catalogueFile = CatalogueFile.resolvePath(config.contentDirectory(), serverId);
     catalogue = resources.push(new CatalogueFollower(admin, catalogueFile));
     catalogue.startPolling(FIRST_POLL_TIMEOUT);
-    admission.setWithdrawalCheck(this::checkWithdrawal);
-    admission.setDeletionCheck(this::isDeleted);
+    admission.setStatusReader(this::readStatus);
     content = new ContentDirectory(config.contentDirectory(), verifier, this::findDigest);
     scanner = resources.push(new ContentScanner(content));
     scanner.scanFiles();
@@ -266,17 +266,12 @@ public final class ContentServer implements AutoCloseable {
             .formatted(keyId);
   }
 
-  private boolean isDeleted(int titleId) {
-    TitleRecord record = catalogue.findRecord(titleId);
-    return record != null && record.state() == TitleRecord.State.DELETED;
-  }
-
-  private boolean checkWithdrawal(int titleId) {
-    boolean isUnavailable = withdrawalFallback.checkTitle(titleId);
-    if (isUnavailable) {
+  private TitleStatus readStatus(int titleId) {
+    TitleStatus status = withdrawalFallback.readStatus(titleId);
+    if (!status.isAvailable()) {
       catalogue.requestPoll(Duration.ZERO);
     }
-    return isUnavailable;
+    return status;
   }
 
   /** Registers with the trackers, and again whenever they have moved out of reach of its routes. */

@@ -11,6 +11,8 @@ import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.server.catalogue.StoredCopy;
+import com.sowatch.source.http.TitleStatus;
+import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -73,7 +76,7 @@ final class WithdrawalFallback implements AutoCloseable {
   private volatile Set<TitleRecord> undoneRecords = Set.of();
   private volatile TitleStateQuery latestQuery;
   private volatile TitleStateQuery scanQuery = FIRST_SCAN_QUERY;
-  private volatile boolean hasCurrentAnswer;
+  private volatile long currentAnswerMs = Long.MIN_VALUE;
   private Content storedContent;
   private long stepCount;
 
@@ -93,15 +96,32 @@ final class WithdrawalFallback implements AutoCloseable {
 
   /** Returns whether a requested title is known to be withdrawn or deleted. */
   boolean checkTitle(int titleId) {
-    if (unavailableIds.contains(titleId)) {
-      return true;
-    }
-    TitleState state = statesById.get(titleId);
-    if (state != null && isNewerThanRecord(state)) {
-      return !state.isAvailable();
-    }
+    return !readStatus(titleId).isAvailable();
+  }
+
+  TitleStatus readStatus(int titleId) {
     TitleRecord record = catalogue.findRecord(titleId);
-    return record != null && !record.isAvailable() && !undoneRecords.contains(record);
+    TitleState state = statesById.get(titleId);
+    boolean isAvailable;
+    OptionalLong version = OptionalLong.empty();
+    if (unavailableIds.contains(titleId)) {
+      isAvailable = false;
+    } else if (state != null && isNewerThanRecord(state)) {
+      isAvailable = state.isAvailable();
+      version = OptionalLong.of(state.version());
+    } else if (record == null || undoneRecords.contains(record)) {
+      isAvailable = true;
+    } else {
+      isAvailable = record.isAvailable();
+      version = OptionalLong.of(record.version());
+    }
+    return new TitleStatus(
+        isAvailable,
+        record != null && record.state() == TitleRecord.State.DELETED,
+        version,
+        hasCurrentAnswer()
+            ? OptionalLong.of((MonotonicClock.readMs() - currentAnswerMs) / 1_000)
+            : OptionalLong.empty());
   }
 
   void setDirectory(TrackerDirectory directory) {
@@ -131,7 +151,7 @@ final class WithdrawalFallback implements AutoCloseable {
     if (next.id() == LATEST_QUERY_ID) {
       latestQuery = selectQuery(latestQuery, page);
       if (page.isLast() && !page.isStale()) {
-        hasCurrentAnswer = true;
+        currentAnswerMs = MonotonicClock.readMs();
       }
     } else {
       scanQuery =
@@ -142,7 +162,7 @@ final class WithdrawalFallback implements AutoCloseable {
   /** Runs steps for up to a second, until a current tracker has answered. Call before serving. */
   void runStartSteps(BiConsumer<Endpoint, TitleStateQuery> querySender) throws IOException {
     runStep(querySender);
-    while (stepCount < START_STEP_COUNT && !hasCurrentAnswer && !trackersByShardId.isEmpty()) {
+    while (stepCount < START_STEP_COUNT && !hasCurrentAnswer() && !trackersByShardId.isEmpty()) {
       LockSupport.parkNanos(START_STEP_INTERVAL.toNanos());
       runStep(querySender);
     }
@@ -156,7 +176,7 @@ final class WithdrawalFallback implements AutoCloseable {
       statesById.clear();
       undoneRecords = Set.of();
       latestQuery = new TitleStateQuery(LATEST_QUERY_ID, catalogue.getRevision(), 0);
-      hasCurrentAnswer = true;
+      currentAnswerMs = MonotonicClock.readMs();
     } else {
       List<Endpoint> trackers = trackersByShardId.values().stream().flatMap(List::stream).toList();
       if (!trackers.isEmpty()) {
@@ -192,6 +212,10 @@ final class WithdrawalFallback implements AutoCloseable {
         : page.nextQuery();
   }
 
+  private boolean hasCurrentAnswer() {
+    return currentAnswerMs != Long.MIN_VALUE;
+  }
+
   private boolean isNewerThanRecord(TitleState state) {
     TitleRecord record = catalogue.findRecord(state.titleId());
     return record == null
@@ -212,7 +236,7 @@ final class WithdrawalFallback implements AutoCloseable {
     statesById
         .values()
         .removeIf(state -> !state.isAvailable() && !titleIds.contains(state.titleId()));
-    hasCurrentAnswer = true;
+    currentAnswerMs = MonotonicClock.readMs();
     undoneRecords =
         withdrawn.stream()
             .filter(record -> !titleIds.contains(record.getId()))

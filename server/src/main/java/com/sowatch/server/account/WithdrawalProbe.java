@@ -1,7 +1,5 @@
 package com.sowatch.server.account;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.RateLimiter;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
@@ -13,16 +11,18 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -51,17 +51,10 @@ final class WithdrawalProbe implements AutoCloseable {
   /** For this long, all titles prefer the same servers, and so share their connections. */
   private static final int SELECTION_INTERVAL_MS = 10_000;
 
-  /** A server's 410. Only its own later answer reverses that. */
-  private record Refusal(ServerAddress server, TitleRecord.State state) {}
-
-  private static final class Probe {
-    final CountDownLatch completion = new CountDownLatch(1);
-    final AtomicReference<@Nullable Refusal> refusal;
-    final long startMs;
-
+  private record Probe(long startMs, ProbeAnswers answers, CountDownLatch completion) {
     Probe(long startMs, @Nullable Probe previous) {
-      this.startMs = startMs;
-      refusal = new AtomicReference<>(previous == null ? null : previous.refusal.get());
+      this(
+          startMs, previous == null ? new ProbeAnswers() : previous.answers, new CountDownLatch(1));
     }
   }
 
@@ -76,6 +69,10 @@ final class WithdrawalProbe implements AutoCloseable {
   private final Set<ServerAddress> silentServers = ConcurrentHashMap.newKeySet();
 
   private final Set<ServerAddress> retriedServers = ConcurrentHashMap.newKeySet();
+
+  /** When a current tracker last confirmed each server's states, which covers all of its titles. */
+  private final Map<ServerAddress, Long> confirmationTimesMs = new ConcurrentHashMap<>();
+
   private volatile boolean hasCompletedProbe;
 
   WithdrawalProbe(IntFunction<String> passIssuer, LongSupplier clockMs) {
@@ -89,7 +86,7 @@ final class WithdrawalProbe implements AutoCloseable {
 
   /**
    * Returns {@code AVAILABLE} unless a server has said otherwise. Servers outside {@code
-   * namedServers} are likelier to have missed an undo, so they are asked only if those all fail.
+   * namedServers} may be gone, so they do not displace those from a sample.
    */
   TitleRecord.State findState(TitleLocation location, List<ServerAddress> namedServers)
       throws InterruptedException {
@@ -107,14 +104,14 @@ final class WithdrawalProbe implements AutoCloseable {
     // A process that has just started is slow, and its stored locations may be of any age.
     long waitMs = hasCompletedProbe ? MAX_WAIT_MS : TIMEOUT.toMillis();
     var _ = probe.completion.await(probe.startMs + waitMs - nowMs, TimeUnit.MILLISECONDS);
-    Refusal refusal = probe.refusal.get();
-    return refusal == null ? TitleRecord.State.AVAILABLE : refusal.state();
+    return probe.answers.findState(location.version());
   }
 
   /** Call it while the catalogue is current. */
   void discardResults() {
     if (!probesByTitleId.isEmpty()) {
       probesByTitleId.clear();
+      confirmationTimesMs.clear();
     }
   }
 
@@ -127,17 +124,17 @@ final class WithdrawalProbe implements AutoCloseable {
     Thread.startVirtualThread(() -> {
       try {
         int titleId = location.entry().title().id();
-        boolean wereSilent = silentServers.containsAll(namedServers);
-        CompletableFuture<?> namedRound = askServers(namedServers, titleId, probe);
-        if (!wereSilent) {
-          namedRound.join();
-        }
-        if (silentServers.containsAll(namedServers)) {
-          List<ServerAddress> omitted = new ArrayList<>(location.servers());
-          omitted.removeAll(Set.copyOf(namedServers));
-          askServers(omitted, titleId, probe).join();
-        }
-        namedRound.join();
+        List<ServerAddress> omitted = new ArrayList<>(location.servers());
+        omitted.removeAll(Set.copyOf(namedServers));
+        Set<ServerAddress> selected = new HashSet<>(probe.answers.getRefusingServers());
+        selected.addAll(selectServers(namedServers, probe));
+        selected.addAll(selectServers(omitted, probe));
+        selectLatestServer(location.servers()).ifPresent(selected::add);
+        CompletableFuture.allOf(
+                selected.stream()
+                    .map(server -> askServer(server, titleId, probe))
+                    .toArray(CompletableFuture<?>[]::new))
+            .join();
       } finally {
         hasCompletedProbe = true;
         probe.completion.countDown();
@@ -147,23 +144,28 @@ final class WithdrawalProbe implements AutoCloseable {
     return probe;
   }
 
-  private CompletableFuture<?> askServers(List<ServerAddress> servers, int titleId, Probe probe) {
-    return CompletableFuture.allOf(
-        selectServers(servers, probe).stream()
-            .map(server -> askServer(server, titleId, probe))
-            .toArray(CompletableFuture<?>[]::new));
+  /** Returns the server that has heard from the trackers last, and so knows the most. */
+  private Optional<ServerAddress> selectLatestServer(List<ServerAddress> servers) {
+    return servers.stream()
+        .filter(
+            server -> confirmationTimesMs.containsKey(server) && !silentServers.contains(server))
+        .max(
+            Comparator.comparingLong(
+                server -> confirmationTimesMs.getOrDefault(server, Long.MIN_VALUE)));
   }
 
+  /** Consecutive intervals select consecutive servers, so that no server is missed for long. */
   private List<ServerAddress> selectServers(List<ServerAddress> servers, Probe probe) {
-    Refusal refusal = probe.refusal.get();
-    HashFunction order = Hashing.murmur3_32_fixed((int) (probe.startMs / SELECTION_INTERVAL_MS));
+    List<ServerAddress> ordered =
+        servers.stream()
+            .filter(server -> server.keyFingerprint() != null)
+            .sorted(Comparator.comparingLong(ServerAddress::serverId))
+            .collect(Collectors.toCollection(ArrayList::new));
+    int interval = (int) (probe.startMs / SELECTION_INTERVAL_MS);
+    Collections.rotate(
+        ordered, -interval * (ordered.size() > MAX_SERVER_COUNT ? MAX_SERVER_COUNT : 1));
     Map<Boolean, List<ServerAddress>> serversBySilence =
-        (refusal == null ? servers : List.of(refusal.server()))
-            .stream()
-                .filter(server -> server.keyFingerprint() != null)
-                .sorted(
-                    Comparator.comparingInt(server -> order.hashLong(server.serverId()).asInt()))
-                .collect(Collectors.partitioningBy(silentServers::contains));
+        ordered.stream().collect(Collectors.partitioningBy(silentServers::contains));
     // Silent servers are asked in addition, so that they displace none that may answer.
     List<ServerAddress> selected = new ArrayList<>();
     serversBySilence.getOrDefault(true, List.of()).stream()
@@ -197,15 +199,26 @@ final class WithdrawalProbe implements AutoCloseable {
         });
   }
 
-  private static void recordAnswer(
-      ServerAddress server, HttpResponse<String> response, Probe probe) {
-    if (response.statusCode() == 410) {
+  private void recordAnswer(ServerAddress server, HttpResponse<String> response, Probe probe) {
+    TitleRecord.State state;
+    if (response.statusCode() == 404) {
+      state = TitleRecord.State.AVAILABLE;
+    } else if (response.statusCode() == 410) {
       boolean isDeleted = response.body().startsWith(PieceProtocol.DELETED_MESSAGE);
-      probe.refusal.set(
-          new Refusal(server, isDeleted ? TitleRecord.State.DELETED : TitleRecord.State.WITHDRAWN));
+      state = isDeleted ? TitleRecord.State.DELETED : TitleRecord.State.WITHDRAWN;
+    } else {
+      return;
+    }
+    response
+        .headers()
+        .firstValueAsLong(PieceProtocol.AGE_HEADER)
+        .ifPresent(
+            seconds -> confirmationTimesMs.put(server, clockMs.getAsLong() - 1_000 * seconds));
+    boolean wasAvailable = probe.answers.findState() == TitleRecord.State.AVAILABLE;
+    probe.answers.recordAnswer(
+        server, state, response.headers().firstValueAsLong(PieceProtocol.VERSION_HEADER));
+    if (wasAvailable && probe.answers.findState() != TitleRecord.State.AVAILABLE) {
       probe.completion.countDown();
-    } else if (response.statusCode() == 404) {
-      probe.refusal.updateAndGet(old -> old != null && old.server().equals(server) ? null : old);
     }
   }
 }

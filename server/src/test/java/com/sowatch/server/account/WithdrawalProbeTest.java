@@ -19,13 +19,13 @@ import com.sowatch.server.MockTracker;
 import com.sowatch.server.catalogue.DirectClient;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.source.http.PieceServer;
+import com.sowatch.source.http.TitleStatus;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.net.TcpListener;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.tls.SourceIdentity;
-import com.sowatch.testing.ExpectedFailure;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -35,10 +35,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +48,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Probes real piece servers, and one server that never answers. */
@@ -58,52 +61,37 @@ class WithdrawalProbeTest {
   private volatile Duration answerDelay = Duration.ZERO;
   private List<ServerAddress> servers;
   private final CloseStack secondServer = new CloseStack();
-  private ServerAddress secondAddress;
+  private final KeyRing keyRing = KeyRing.generate();
+  private final AccessKeys keys = keyRing.deriveAccessKeys();
+  private final Instant expiry = Instant.now().plusSeconds(600);
+  private final SourceIdentity identity = SourceIdentity.derive(new byte[32]);
+  private volatile long version = 1;
+  private Path directory;
+  private IoThreads threads;
   private WithdrawalProbe probe;
 
   @BeforeEach
   void startServers(@TempDir Path directory) throws Exception {
-    KeyRing keyRing = KeyRing.generate();
-    AccessKeys keys = keyRing.deriveAccessKeys();
-    Instant expiry = Instant.now().plusSeconds(600);
-    var admission =
-        new UploadAdmission(
-            1, 100, keyRing.issueCredential(Role.SERVER, 1, expiry, null).sessionKey());
-    admission.setAccessKeys(keys);
-    admission.setWithdrawalCheck(titleId -> {
-      if (titleId == failingTitleId) {
-        throw new IllegalStateException("this makes the server close the connection");
-      }
-      probedIds.add(titleId);
-      Uninterruptibles.sleepUninterruptibly(answerDelay);
-      return state != TitleRecord.State.AVAILABLE;
-    });
-    admission.setDeletionCheck(_ -> state == TitleRecord.State.DELETED);
-    IoThreads threads = resources.push(new IoThreads(1, 1));
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    var listener =
-        resources.push(
-            new TcpListener(threads.getEventLoops(), new InetSocketAddress(loopback, 0)));
-    var store = new ContentDirectory(directory, Runnable::run);
-    SourceIdentity identity = SourceIdentity.derive(new byte[32]);
-    resources
-        .push(new PieceServer(100, store, admission, Runnable::run, SourceInterceptor.NONE))
-        .serveTcp(listener, identity.createServerContext());
-    var secondListener =
-        secondServer.push(
-            new TcpListener(threads.getEventLoops(), new InetSocketAddress(loopback, 0)));
-    secondServer
-        .push(new PieceServer(100, store, admission, Runnable::run, SourceInterceptor.NONE))
-        .serveTcp(secondListener, identity.createServerContext());
+    this.directory = directory;
+    threads = resources.push(new IoThreads(1, 1));
+    ServerAddress live =
+        startServer(
+            resources,
+            1,
+            titleId -> {
+              if (titleId == failingTitleId) {
+                throw new IllegalStateException("this makes the server close the connection");
+              }
+              probedIds.add(titleId);
+              Uninterruptibles.sleepUninterruptibly(answerDelay);
+              return createStatus(state, OptionalLong.of(version), 0);
+            });
     resources.push(secondServer);
-    secondAddress =
-        new ServerAddress(
-            3, Endpoint.fromSocketAddress(secondListener.getAddress()), identity.getFingerprint());
+    InetAddress loopback = InetAddress.getLoopbackAddress();
     int silentPort = resources.push(new ServerSocket(0, 100, loopback)).getLocalPort();
     servers =
         List.of(
-            new ServerAddress(
-                1, Endpoint.fromSocketAddress(listener.getAddress()), identity.getFingerprint()),
+            live,
             new ServerAddress(
                 2, Endpoint.fromAddress(loopback, silentPort), identity.getFingerprint()));
     // A JVM's first TLS handshake could exceed a probe's timeout on a busy machine.
@@ -125,6 +113,7 @@ class WithdrawalProbeTest {
   void followsTheServerThatKnowsThroughAnUndoAndADeletion() {
     for (String name : List.of("WITHDRAWN", "AVAILABLE", "DELETED")) {
       state = TitleRecord.State.valueOf(name);
+      version += 2;
       await()
           .atMost(MockTracker.TIMEOUT)
           .until(() -> {
@@ -215,28 +204,73 @@ class WithdrawalProbeTest {
     }
   }
 
-  @Test
-  @ExpectedFailure("probe-5")
-  void undoCountsAfterTheServerThatKnewTheWithdrawalHasDied() throws InterruptedException {
+  @ParameterizedTest
+  @CsvSource({
+    "5, 6, AVAILABLE",
+    // The survivor has missed the withdrawal.
+    "5, 4, WITHDRAWN",
+    "5, 5, WITHDRAWN",
+    // The withdrawal is from a diverged history.
+    ", 6, WITHDRAWN"
+  })
+  void undoCountsAfterTheServerThatKnewTheWithdrawalHasDied(
+      Long withdrawnVersion, long survivorVersion, TitleRecord.State expected) throws Exception {
     ServerAddress survivor = servers.getFirst();
-    servers = List.of(secondAddress);
-    state = TitleRecord.State.WITHDRAWN;
-    await()
-        .atMost(MockTracker.TIMEOUT)
-        .until(() -> {
-          clockMs.addAndGet(5_000);
-          return probe.findState(createLocation(0)) == state;
-        });
+    OptionalLong refusalVersion =
+        withdrawnVersion == null ? OptionalLong.empty() : OptionalLong.of(withdrawnVersion);
+    ServerAddress second =
+        startServer(
+            secondServer, 3, _ -> createStatus(TitleRecord.State.WITHDRAWN, refusalVersion, 0));
+    servers = List.of(second);
+    waitUntilWithdrawn(servers);
     secondServer.close();
-    state = TitleRecord.State.AVAILABLE;
-    servers = List.of(secondAddress, survivor);
+    version = survivorVersion;
+    servers = List.of(second, survivor);
 
     for (int round = 0; round < 5; round++) {
       clockMs.addAndGet(5_000);
       var _ = probe.findState(createLocation(0));
     }
 
-    assertThat(probe.findState(createLocation(0))).isEqualTo(state);
+    assertThat(probedIds).contains(0);
+    assertThat(probe.findState(createLocation(0))).isEqualTo(expected);
+  }
+
+  @Test
+  void staleNamedServerDoesNotHideAnOmittedOneThatKnows() throws Exception {
+    ServerAddress stale = servers.getFirst();
+    servers =
+        List.of(
+            stale,
+            startServer(
+                resources,
+                3,
+                _ -> createStatus(TitleRecord.State.WITHDRAWN, OptionalLong.of(2), 0)));
+
+    waitUntilWithdrawn(List.of(stale));
+  }
+
+  @Test
+  void serverThatReachesTheTrackersIsAskedAboutEveryTitle() throws Exception {
+    ServerAddress current = servers.getFirst();
+    ServerAddress stale =
+        startServer(
+            resources,
+            2,
+            _ -> createStatus(TitleRecord.State.AVAILABLE, OptionalLong.of(0), 1_000_000));
+    servers =
+        LongStream.rangeClosed(2, 200)
+            .mapToObj(id -> new ServerAddress(id, stale.endpoint(), stale.keyFingerprint()))
+            .collect(Collectors.toCollection(ArrayList::new));
+    servers.add(current);
+    state = TitleRecord.State.WITHDRAWN;
+    waitUntilWithdrawn(List.of(current));
+
+    for (int titleId = 1; titleId <= 10; titleId++) {
+      TitleLocation location = createLocation(titleId);
+      clockMs.addAndGet(10_000);
+      await().atMost(Duration.ofSeconds(10)).until(() -> probe.findState(location) == state);
+    }
   }
 
   @Test
@@ -245,6 +279,41 @@ class WithdrawalProbeTest {
     answerDelay = Duration.ofMillis(550);
 
     assertThat(probe.findState(createLocation(0))).isEqualTo(state);
+  }
+
+  private void waitUntilWithdrawn(List<ServerAddress> namedServers) {
+    await()
+        .atMost(MockTracker.TIMEOUT)
+        .until(() -> {
+          clockMs.addAndGet(5_000);
+          return probe.findState(createLocation(0), namedServers) == TitleRecord.State.WITHDRAWN;
+        });
+  }
+
+  private ServerAddress startServer(
+      CloseStack owner, long serverId, IntFunction<TitleStatus> statusReader) throws Exception {
+    var admission =
+        new UploadAdmission(
+            1, 100, keyRing.issueCredential(Role.SERVER, serverId, expiry, null).sessionKey());
+    admission.setAccessKeys(keys);
+    admission.setStatusReader(statusReader);
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    var listener = owner.push(new TcpListener(threads.getEventLoops(), address));
+    var store = new ContentDirectory(directory, Runnable::run);
+    owner
+        .push(new PieceServer(100, store, admission, Runnable::run, SourceInterceptor.NONE))
+        .serveTcp(listener, identity.createServerContext());
+    return new ServerAddress(
+        serverId, Endpoint.fromSocketAddress(listener.getAddress()), identity.getFingerprint());
+  }
+
+  private static TitleStatus createStatus(
+      TitleRecord.State state, OptionalLong version, long ageSeconds) {
+    return new TitleStatus(
+        state == TitleRecord.State.AVAILABLE,
+        state == TitleRecord.State.DELETED,
+        version,
+        OptionalLong.of(ageSeconds));
   }
 
   private TitleLocation createLocation(int titleId) {

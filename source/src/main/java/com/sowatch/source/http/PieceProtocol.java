@@ -13,6 +13,11 @@ public final class PieceProtocol {
   /** The body of a server's 410 for a title whose name may have a successor. */
   public static final String DELETED_MESSAGE = "the title is deleted";
 
+  /** With a server's 404 and 410, the fields of its {@link TitleStatus}. */
+  public static final String VERSION_HEADER = "Sowatch-Title-Version";
+
+  public static final String AGE_HEADER = "Sowatch-Catalogue-Age";
+
   public static final String TICKET_PREFIX = "Sowatch-Ticket ";
   public static final String PASS_PREFIX = "Sowatch-Pass ";
 

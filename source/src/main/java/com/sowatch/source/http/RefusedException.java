@@ -6,8 +6,15 @@ final class RefusedException extends Exception {
 
   final int status;
 
+  final transient TitleStatus titleStatus;
+
   RefusedException(int status, String message) {
+    this(status, message, TitleStatus.UNKNOWN);
+  }
+
+  RefusedException(int status, String message, TitleStatus titleStatus) {
     super(message, null, false, false);
+    this.titleStatus = titleStatus;
     this.status = status;
   }
 }

@@ -18,7 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Checks each request's ticket or access pass, and puts it through the gate. Thread-safe. */
@@ -41,8 +41,7 @@ public final class UploadAdmission {
   private final TicketVerifier ticketVerifier;
   private final LongAdder unauthorizedCount = new LongAdder();
   private volatile @Nullable AccessKeys accessKeys;
-  private volatile IntPredicate withdrawalCheck = titleId -> false;
-  private volatile IntPredicate deletionCheck = titleId -> false;
+  private volatile IntFunction<TitleStatus> statusReader = titleId -> TitleStatus.UNKNOWN;
   private int peakActiveCount;
   private long ticketedCount;
   private long directCount;
@@ -64,14 +63,9 @@ public final class UploadAdmission {
     accessKeys = newAccessKeys;
   }
 
-  /** Refuses every ticket and pass for the titles that {@code check} accepts. It must not block. */
-  public void setWithdrawalCheck(IntPredicate check) {
-    withdrawalCheck = check;
-  }
-
-  /** Tells which of the refused titles are deleted. It must not block. */
-  public void setDeletionCheck(IntPredicate check) {
-    deletionCheck = check;
+  /** Every ticket and pass for an unavailable title is refused. {@code reader} must not block. */
+  public void setStatusReader(IntFunction<TitleStatus> reader) {
+    statusReader = reader;
   }
 
   /** See {@link TicketVerifier#setSessionKey}. */
@@ -113,19 +107,21 @@ public final class UploadAdmission {
     return accessKeys != null;
   }
 
-  /** Verifies the ticket or access pass in an Authorization header. */
-  Requester authenticateRequest(String authorization, int titleId) throws RefusedException {
-    Requester requester = verifyAuthorization(authorization, titleId);
-    if (withdrawalCheck.test(titleId)) {
+  /** Returns the status of an available title. Call it only for an authenticated request. */
+  TitleStatus checkAvailability(int titleId) throws RefusedException {
+    TitleStatus status = statusReader.apply(titleId);
+    if (!status.isAvailable()) {
       unauthorizedCount.increment();
       throw new RefusedException(
           410,
-          deletionCheck.test(titleId) ? PieceProtocol.DELETED_MESSAGE : "the title is withdrawn");
+          status.isDeleted() ? PieceProtocol.DELETED_MESSAGE : "the title is withdrawn",
+          status);
     }
-    return requester;
+    return status;
   }
 
-  private Requester verifyAuthorization(String authorization, int titleId) throws RefusedException {
+  /** Verifies the ticket or access pass in an Authorization header. */
+  Requester authenticateRequest(String authorization, int titleId) throws RefusedException {
     AccessKeys keys = accessKeys;
     try {
       if (authorization.startsWith(PieceProtocol.TICKET_PREFIX)) {

@@ -101,7 +101,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     try {
       handleRequest(request);
     } catch (RefusedException e) {
-      sendError(e.status, String.valueOf(e.getMessage()));
+      sendError(e.status, String.valueOf(e.getMessage()), e.titleStatus);
     }
   }
 
@@ -120,13 +120,14 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     UploadAdmission.Requester requester =
         server.admission().authenticateRequest(authorization, titleId);
+    TitleStatus titleStatus = server.admission().checkAvailability(titleId);
     if (path.group(2) == null) {
       sendManifest(titleId, requester.ticket());
       return;
     }
     StoredPiece piece = server.store().findPiece(titleId, Integer.parseInt(path.group(2)));
     if (piece == null) {
-      throw new RefusedException(404, "the piece is not held");
+      throw new RefusedException(404, "the piece is not held", titleStatus);
     }
     ByteRange range =
         ByteRange.parseHeader(request.headers().get(HttpHeaderNames.RANGE), piece.length());
@@ -199,9 +200,20 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
   }
 
   private void sendError(int status, String message) {
+    sendError(status, message, TitleStatus.UNKNOWN);
+  }
+
+  private void sendError(int status, String message, TitleStatus titleStatus) {
     ByteBuf body = Unpooled.copiedBuffer(message + "\n", UTF_8);
-    var unused =
-        channel.write(createResponse(status, "text/plain; charset=utf-8", body.readableBytes()));
+    HttpResponse response =
+        createResponse(status, "text/plain; charset=utf-8", body.readableBytes());
+    titleStatus
+        .version()
+        .ifPresent(version -> response.headers().set(PieceProtocol.VERSION_HEADER, version));
+    titleStatus
+        .ageSeconds()
+        .ifPresent(seconds -> response.headers().set(PieceProtocol.AGE_HEADER, seconds));
+    var unused = channel.write(response);
     finishResponse(channel.writeAndFlush(new DefaultLastHttpContent(body)));
   }
 
