@@ -21,6 +21,9 @@ class AccountService(Service):
     def get_readiness_url(self) -> str:
         return f"{self.url}/healthz"
 
+    def get_health_url(self) -> str:
+        return self.get_readiness_url()
+
     def fetch_credential(self, previous: str | None = None) -> str:
         """Returns a new viewer's credential, or renews `previous`."""
         headers = {"Authorization": f"Bearer {previous}"} if previous else {}

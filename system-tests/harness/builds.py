@@ -8,6 +8,7 @@ from pathlib import Path
 SUITE_DIRECTORY = Path(__file__).resolve().parents[1]
 PROJECT_DIRECTORY = SUITE_DIRECTORY.parent
 PREVIOUS_RELEASE_COMMIT = "dc6fd203"
+PLAYER_MODULES = PROJECT_DIRECTORY / "tools/players/node_modules"
 BUILD_VARIABLE = "SYSTEM_TEST_BUILD"
 
 
@@ -41,6 +42,12 @@ def compile_previous_release() -> None:
         subprocess.run(["tar", "-x", "-C", staging_directory], input=archive, check=True)
         staging_directory.rename(PREVIOUS_RELEASE.directory)
     PREVIOUS_RELEASE.compile_program()
+
+
+def install_players() -> None:
+    if not PLAYER_MODULES.exists():
+        command = "npm ci --ignore-scripts --no-audit --no-fund".split()
+        subprocess.run(command, cwd=PLAYER_MODULES.parent, check=True)
 
 
 def find_java_home() -> Path:

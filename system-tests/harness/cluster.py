@@ -13,7 +13,6 @@ from harness.account import ACCOUNT_PORT, AccountService
 from harness.builds import BUILD, Build
 from harness.content import write_random_file
 from harness.disks import mount_tmpfs
-from harness.http_client import send_request
 from harness.network import Host, create_bridge
 from harness.partitions import Partition
 from harness.processes import COMMAND_JAVA_OPTIONS, Process, Result
@@ -62,7 +61,8 @@ class Cluster:
         **tracker_settings: Any,
     ) -> None:
         """`has_exchange` adds the HTTP exchange listeners, `has_hosts` gives each tracker a network
-        namespace on one bridge, and `disk_mib` a tmpfs. `java_options` is keyed by role.
+        namespace on one bridge, and `disk_mib` a tmpfs. `java_options` is keyed by role,
+        "viewer" or "command".
         """
         self.name = name
         self.uses_tls = uses_tls
@@ -102,6 +102,10 @@ class Cluster:
 
     def _apply_java_options(self, service: Service) -> None:
         service.java_options = self.java_options.get(service.role, service.java_options)
+
+    def stop_processes(self) -> None:
+        for service in [*self.trackers.values(), *self.servers.values(), *self.account_services]:
+            service.stop_process()
 
     # Trackers.
 
@@ -160,8 +164,7 @@ class Cluster:
         """Founds a cluster on running, empty trackers."""
         has_init_command = _has_init_command(self.build)
         for tracker in self.trackers.values():
-            url = f"{tracker.url}/health"
-            wait_until(lambda: send_request(url, timeout_s=3)[0] == 200, url, 120)
+            wait_until(tracker.is_alive, f"the admin API of {tracker.name}", 120)
         if has_init_command:
             options = ["--from", backup] if backup else []
             return self.run_sowatch("cluster", "init", *options, check=check)
@@ -328,6 +331,7 @@ class Cluster:
             **options.get("environment", {}),
         }
         options.setdefault("build", self.build)
+        options.setdefault("java_options", self.java_options.get("command", COMMAND_JAVA_OPTIONS))
         return processes.run_sowatch(*arguments, **options)
 
     def start_sowatch(
@@ -382,24 +386,34 @@ class Cluster:
         environment: Mapping[str, str] | None = None,
         build: Build | None = None,
         timeout_s: float = 90,
+        account: AccountService | None = None,
     ) -> Viewer:
         """Starts `sowatch watch`, and waits until it has printed its URL or has exited."""
+        account = account or self.account
         variables = {
             "SOWATCH_JAVA_OPTIONS": self.java_options.get("viewer", COMMAND_JAVA_OPTIONS),
-            "SOWATCH_ACCOUNT": self.account.url,
+            "SOWATCH_ACCOUNT": account.url,
             **(environment or {}),
         }
-        if "tls" in self.account.config:
-            options = ("--trust-file", ACCOUNT_CERTIFICATE_FILE, *options)
+        if "tls" in account.config:
+            options = ("--trust-file", account.config["tls"]["certificate_file"], *options)
         name = name or f"viewer-{next(_process_numbers)}"
         return Viewer(name, title, options, variables, prefix, build or self.build, timeout_s)
 
-    def read_title(self, title: str, relative_path: str | None = None) -> bytes | str:
+    def read_title(
+        self, title: str, relative_path: str | None = None, **options: Any
+    ) -> bytes | str:
         """Returns the bytes that a new viewer plays, or a string that describes its failure."""
-        viewer = self.start_viewer(title)
+        viewer = self.start_viewer(title, **options)
         status, body = viewer.read_file(relative_path)
         viewer.stop_process()
         return body if status == 200 else f"status {status}: {body[:200]!r}"
+
+
+def delete_secrets() -> None:
+    """Makes the next cluster use new keys."""
+    for file in [*Path().glob("*.keys"), *Path().glob("*.credential")]:
+        file.unlink()
 
 
 @functools.cache

@@ -1,6 +1,6 @@
 """Hosts with network namespaces of their own, firewalls and name resolution."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from harness.processes import run_command
@@ -28,9 +28,13 @@ def create_bridge(address_with_length: str) -> None:
     run_command(f"ip link set {BRIDGE} up")
 
 
-def set_host_records(host_name: str, addresses: Sequence[str]) -> None:
+def set_host_records(addresses_by_name: Mapping[str, Sequence[str]]) -> None:
     """Replaces /etc/hosts in the test's mount namespace."""
-    records = "".join(f"{address} {host_name}\n" for address in addresses)
+    records = "".join(
+        f"{address} {host_name}\n"
+        for host_name, addresses in addresses_by_name.items()
+        for address in addresses
+    )
     Path("hosts").write_text(f"127.0.0.1 localhost\n{records}")
     run_command("mount --bind hosts /etc/hosts")
 

@@ -1,11 +1,18 @@
 """A server's process."""
 
 from pathlib import Path
+from typing import Any
 
-from harness.http_client import fetch_metrics
+from harness.http_client import fetch_metrics, send_request
 from harness.service import Service
 
 SERVER_PORT, SERVER_HEALTH_PORT = 7410, 7411
+
+
+def fetch_title_resource(endpoint: str, descriptor: Any, resource: str) -> tuple[int, bytes]:
+    """Requests `manifest` or `pieces/N` from a server, with the descriptor's access pass."""
+    url = f"https://{endpoint}/v1/titles/{descriptor['title']['id']}/{resource}"
+    return send_request(url, headers={"Authorization": f"Sowatch-Pass {descriptor['access_pass']}"})
 
 
 class Server(Service):
@@ -21,10 +28,14 @@ class Server(Service):
 
     @property
     def health_url(self) -> str:
-        return f"http://{self.config['health_address']}"
+        scheme = "https" if "health_tls" in self.config else "http"
+        return f"{scheme}://{self.config['health_address']}"
 
     def get_readiness_url(self) -> str:
         return f"{self.health_url}/readyz"
+
+    def get_health_url(self) -> str:
+        return f"{self.health_url}/healthz"
 
     def fetch_metrics(self) -> dict[str, float]:
         return fetch_metrics(f"{self.health_url}/metrics")

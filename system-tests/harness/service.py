@@ -45,9 +45,11 @@ class Service(Process):
 
     def start_process(self) -> None:
         self.config_file.write_text(json.dumps(self.config, indent=2))
+        # On one core a JVM would choose another collector and pool sizes than in production.
+        minimum_option = "-XX:ActiveProcessorCount=2 " if len(os.sched_getaffinity(0)) < 2 else ""
         self.start_command(
             [*self.get_prefix(), self.build.launcher, self.role, "--config", self.config_file],
-            {"SOWATCH_JAVA_OPTIONS": self.java_options, **self.environment},
+            {"SOWATCH_JAVA_OPTIONS": minimum_option + self.java_options, **self.environment},
         )
 
     def get_prefix(self) -> list[object]:
@@ -55,6 +57,12 @@ class Service(Process):
 
     def get_readiness_url(self) -> str:
         raise NotImplementedError
+
+    def get_health_url(self) -> str:
+        raise NotImplementedError
+
+    def is_alive(self) -> bool:
+        return send_request(self.get_health_url(), timeout_s=3)[0] == 200
 
     def is_ready(self) -> bool:
         return send_request(self.get_readiness_url(), timeout_s=3)[0] == 200

@@ -228,8 +228,12 @@ def main() -> int:
     if os.geteuid() != 0:
         sys.exit("tools/test-system must run as root, since it creates namespaces")
     builds.Build(options.build.resolve()).compile_program()
-    if any("PREVIOUS_RELEASE" in test.script.read_text() for test in tests):
+    # The tests' namespaces have no network, so downloads happen here.
+    sources = "".join(test.script.read_text() for test in tests)
+    if "PREVIOUS_RELEASE" in sources:
         builds.compile_previous_release()
+    if "PLAYER_MODULES" in sources:
+        builds.install_players()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     failed_names = run_tests(tests, bug_ids, options)
     for name in sorted(failed_names):

@@ -70,6 +70,9 @@ class Tracker(Service):
     def get_readiness_url(self) -> str:
         return f"{self.url}/ready"
 
+    def get_health_url(self) -> str:
+        return f"{self.url}/health"
+
     def erase_data(self) -> None:
         log_message(f"{self.name}: erase data_directory")
         shutil.rmtree(self.data_directory)
