@@ -176,6 +176,9 @@ class Cluster:
         for tracker in self.trackers.values():
             tracker.destroy_node()
 
+    def get_trackers(self, node_ids: Iterable[int]) -> list[Tracker]:
+        return [self.trackers[node_id] for node_id in node_ids]
+
     def list_running_trackers(self) -> list[Tracker]:
         return [tracker for tracker in list(self.trackers.values()) if tracker.is_running()]
 
@@ -220,7 +223,7 @@ class Cluster:
 
     def is_stable(self, member_ids: Iterable[int]) -> bool:
         """Returns whether the members are `member_ids`, all are ready, and no move is due."""
-        members = [self.trackers[node_id] for node_id in member_ids]
+        members = self.get_trackers(member_ids)
         status = self.fetch_status(members)
         return bool(
             status

@@ -14,7 +14,7 @@ UNVERIFIED_TLS.verify_mode = ssl.CERT_NONE
 
 
 def open_connection(
-    url: str, timeout_s: float = 30, source_address: str | None = None
+    url: str, timeout_s: float | None = 30, source_address: str | None = None
 ) -> http.client.HTTPConnection:
     parts = urllib.parse.urlsplit(url)
     source = (source_address, 0) if source_address else None
