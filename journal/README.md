@@ -66,6 +66,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Transport, encoding and authentication](transport.md)
 - [Replying from the address that was asked](wildcard-replies.md)
 - [A grant for each title](title-grants.md)
+- [Binding passes and tickets to content](pass-binding.md)
 - [Withdrawal, restore, and a catalogue of 40,000 titles](title-lifecycle.md)
 - [Backup and restore](restore.md)
 - [Data that a release stored](frozen-data.md)
@@ -414,6 +415,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [pace-2: slow start on a long path counted as starvation](bugs/pace-2.md)
 - [pace-3: a player that measures from the first byte overestimated a slow downlink](bugs/pace-3.md)
 - [pace-4: without trackers, readers of small pieces stayed on one slot](bugs/pace-4.md)
+- [pass-reuse: a pass opens another title that has reused its id](bugs/pass-reuse.md)
 - [paths-2: on a downlink below the bitrate, comparisons discarded healthy peers](bugs/paths-2.md)
 - [paths-3: a longer route with jitter stopped uploads without a bound](bugs/paths-3.md)
 - [paths-4: a viewer floods its tracker when the only server is dead](bugs/paths-4.md)

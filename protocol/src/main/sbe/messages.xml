@@ -32,7 +32,7 @@
     </composite>
     <composite name="Ticket">
       <type name="leaseId" primitiveType="int64"/>
-      <type name="viewerId" primitiveType="int64"/>
+      <type name="subject" primitiveType="int64"/>
       <type name="titleId" primitiveType="int32"/>
       <type name="sourceIncarnation" primitiveType="int64"/>
       <type name="expiryMs" primitiveType="int64"/>

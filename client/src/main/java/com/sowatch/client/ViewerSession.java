@@ -509,6 +509,11 @@ final class ViewerSession
   }
 
   @Override
+  public @Nullable String findDigest(int titleId) {
+    return cache.findDigest(titleId);
+  }
+
+  @Override
   public @Nullable StoredPiece findPiece(int titleId, int piece) {
     return cache.findPiece(titleId, piece);
   }

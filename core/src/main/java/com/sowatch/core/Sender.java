@@ -14,6 +14,11 @@ public interface Sender {
 
   Role getRole();
 
+  /** Returns the {@link com.sowatch.protocol.Ticket#subject} for this exchange's demand. */
+  default long getTicketSubject() {
+    return getPeerId();
+  }
+
   /** Returns the address that the token attests, or else the datagram's. The port is ignored. */
   Endpoint getAddress();
 

@@ -3,13 +3,14 @@ package com.sowatch.protocol;
 /**
  * A shard's statement to a source that a viewer holds one of its slots.
  *
+ * @param subject the content tag of the viewer's pass, or the viewer's id if that has none
  * @param expiryMs on the source's monotonic clock
  * @param window when, until the expiry, the source serves the ticket
  * @param macHigh with {@code macLow}, authenticates the other fields under the source's session key
  */
 public record Ticket(
     long leaseId,
-    long viewerId,
+    long subject,
     int titleId,
     long sourceIncarnation,
     long expiryMs,
@@ -19,21 +20,14 @@ public record Ticket(
   /** Creates the ticket of a whole slot. */
   public Ticket(
       long leaseId,
-      long viewerId,
+      long subject,
       int titleId,
       long sourceIncarnation,
       long expiryMs,
       long macHigh,
       long macLow) {
     this(
-        leaseId,
-        viewerId,
-        titleId,
-        sourceIncarnation,
-        expiryMs,
-        LeaseWindow.WHOLE,
-        macHigh,
-        macLow);
+        leaseId, subject, titleId, sourceIncarnation, expiryMs, LeaseWindow.WHOLE, macHigh, macLow);
   }
 
   /** Returns when an upload that starts at {@code nowMs} must end: no later if none may start. */
@@ -43,6 +37,6 @@ public record Ticket(
 
   public Ticket withMac(long newMacHigh, long newMacLow) {
     return new Ticket(
-        leaseId, viewerId, titleId, sourceIncarnation, expiryMs, window, newMacHigh, newMacLow);
+        leaseId, subject, titleId, sourceIncarnation, expiryMs, window, newMacHigh, newMacLow);
   }
 }

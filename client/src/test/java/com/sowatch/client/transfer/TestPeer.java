@@ -152,6 +152,11 @@ final class TestPeer implements PieceStore, AutoCloseable {
   }
 
   @Override
+  public String findDigest(int titleId) {
+    return findManifest(titleId).getDigest();
+  }
+
+  @Override
   public Manifest findManifest(int titleId) {
     return manifest;
   }

@@ -209,7 +209,7 @@ public final class Assigner {
       Ticket ticket =
           new Ticket(
               lease.id,
-              viewer.peerId,
+              viewer.getSender().getTicketSubject(),
               demand.titleId(),
               source.session.incarnation,
               expiryMs,

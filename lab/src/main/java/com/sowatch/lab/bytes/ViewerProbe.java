@@ -125,6 +125,11 @@ final class ViewerProbe extends SourceProbe<ViewerRecorder> implements ViewerInt
       }
 
       @Override
+      public @Nullable String findDigest(int titleId) {
+        return store.findDigest(titleId);
+      }
+
+      @Override
       public @Nullable StoredPiece findPiece(int titleId, int piece) {
         StoredPiece stored = store.findPiece(titleId, piece);
         if (stored == null || profile.behaviour() == ViewerProfile.Behaviour.FALSE_HOLDINGS) {

@@ -10,6 +10,7 @@ import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.auth.AccessPass;
+import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.PassSigner;
@@ -43,6 +44,9 @@ final class ClientSocket implements AutoCloseable {
 
   /** Longer than the wait for the latest start time plus the longest scenario. */
   static final Duration TOKEN_VALIDITY = Duration.ofDays(4);
+
+  /** The lab's titles are in no catalogue, so any tag is accepted. */
+  private static final ContentTag CONTENT_TAG = new ContentTag(0);
 
   private final ManualIoEventLoop loop =
       new ManualIoEventLoop(Thread.currentThread(), UdpSocket.createIoHandlerFactory());
@@ -82,7 +86,8 @@ final class ClientSocket implements AutoCloseable {
     AccessPass pass =
         demand == null
             ? null
-            : passSigner.signPass(sender.peerId(), demand.titleId(), expiryEpochSecond);
+            : passSigner.signPass(
+                sender.peerId(), demand.titleId(), CONTENT_TAG, expiryEpochSecond);
     return codec.sealExchange(
         createCredential(sender), pass, exchange, DepartureQueue.LENGTH_MULTIPLE);
   }

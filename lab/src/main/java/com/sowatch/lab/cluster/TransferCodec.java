@@ -36,10 +36,7 @@ final class TransferCodec {
         output.writeDouble(request.maxBytesPerMs());
         Ticket ticket = request.ticket();
         if (ticket != null) {
-          output
-              .writeLong(ticket.leaseId())
-              .writeLong(ticket.viewerId())
-              .writeInt(ticket.titleId());
+          output.writeLong(ticket.leaseId()).writeLong(ticket.subject()).writeInt(ticket.titleId());
           output.writeLong(ticket.sourceIncarnation()).writeLong(ticket.expiryMs());
           output.writeByte(ticket.window().firstCell()).writeByte(ticket.window().cellCount());
           output.writeLong(ticket.macHigh()).writeLong(ticket.macLow());

@@ -1,6 +1,7 @@
 package com.sowatch.protocol.auth;
 
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Issues and verifies {@linkplain AccessPass access passes}. A pass is not the viewer's credential,
@@ -8,6 +9,9 @@ import java.time.Instant;
  */
 public final class AccessKeys {
   private static final String FORMAT = "sowatch-access-keys/1";
+
+  /** What an authentic pass grants. Only content with {@code contentTag}, unless that is null. */
+  public record Grant(long viewerId, @Nullable ContentTag contentTag) {}
 
   final SecretSet secrets;
 
@@ -37,7 +41,7 @@ public final class AccessKeys {
   /** Returns whether these keys include the one that signed {@code text}. Key ids can repeat. */
   public boolean matchesSamplePass(String text) {
     try {
-      return verifyPass(text, 0, Instant.EPOCH) == 0;
+      return verifyPass(text, 0, Instant.EPOCH).viewerId() == 0;
     } catch (RejectedException e) {
       return false;
     }
@@ -48,20 +52,27 @@ public final class AccessKeys {
     return new PassSigner(secrets);
   }
 
-  /** Returns a pass, as text that is safe in a header. */
+  /** Returns a pass for one title's content, as text that is safe in a header. */
+  public String issuePass(long viewerId, int titleId, String manifestDigest, Instant expiry) {
+    return createSigner()
+        .signPass(viewerId, titleId, ContentTag.fromDigest(manifestDigest), expiry.getEpochSecond())
+        .toText();
+  }
+
+  /** Returns an id pass, which opens any content under {@code titleId}. Give it to no viewer. */
   public String issuePass(long viewerId, int titleId, Instant expiry) {
     return createSigner().signPass(viewerId, titleId, expiry.getEpochSecond()).toText();
   }
 
-  /** Returns the viewer's id if {@code text} is an unexpired pass for {@code titleId}. */
-  public long verifyPass(String text, int titleId, Instant now) throws RejectedException {
+  /** Throws unless {@code text} is an unexpired pass for {@code titleId}. */
+  public Grant verifyPass(String text, int titleId, Instant now) throws RejectedException {
     AccessPass pass;
     try {
       pass = AccessPass.parse(text);
     } catch (IllegalArgumentException e) {
       throw RejectedException.fromParseFailure(e);
     }
-    createSigner().verifyPass(pass, titleId, now.getEpochSecond());
-    return pass.viewerId();
+    return new Grant(
+        pass.viewerId(), createSigner().verifyPass(pass, titleId, now.getEpochSecond()));
   }
 }

@@ -10,6 +10,7 @@ import java.time.Instant;
  * servers for manifests and the direct path.
  *
  * @param expiryEpochSecond the first second in which the pass is invalid
+ * @param macHigh with {@code macLow}, the MAC field, which {@link PassSigner} describes
  */
 public record AccessPass(
     int keyId, long viewerId, int titleId, long expiryEpochSecond, long macHigh, long macLow) {
@@ -52,8 +53,11 @@ public record AccessPass(
   public AccessPass deriveExchangePass() {
     byte[] mac = ByteBuffer.allocate(16).putLong(macHigh).putLong(macLow).array();
     ByteBuffer derived = ByteBuffer.wrap(Hmac.deriveKey(mac, "sowatch exchange pass"));
-    return new AccessPass(
-        keyId, viewerId, titleId, expiryEpochSecond, derived.getLong(), derived.getLong());
+    return withMac(derived.getLong(), derived.getLong());
+  }
+
+  AccessPass withMac(long newMacHigh, long newMacLow) {
+    return new AccessPass(keyId, viewerId, titleId, expiryEpochSecond, newMacHigh, newMacLow);
   }
 
   public Instant getExpiry() {

@@ -45,7 +45,7 @@ public final class TicketText {
     ByteBuffer buffer =
         ByteBuffer.allocate(CLAIMS_BYTES + (window.isWhole() ? 0 : WINDOW_BYTES))
             .putLong(ticket.leaseId())
-            .putLong(ticket.viewerId())
+            .putLong(ticket.subject())
             .putInt(ticket.titleId())
             .putLong(ticket.sourceIncarnation())
             .putLong(ticket.expiryMs());

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The SHA-256 of every piece of a title and, from version 2, its {@link FileIndex}. Immutable. The
  * digest, which is the SHA-256 of the encoding, identifies the content. A single file keeps version
- * 1, and so its digest. docs/pieces.md has the encoding.
+ * 1, and so its digest. Passes, tickets and caches are bound to the digest, so further hashes of a
+ * registered title belong in another document. docs/pieces.md has the encoding.
  */
 public final class Manifest {
   public static final int HASH_BYTES = 32;

@@ -194,7 +194,7 @@ final class ReplyFormat {
       assignments
           .ticket()
           .leaseId(ticket.leaseId())
-          .viewerId(ticket.viewerId())
+          .subject(ticket.subject())
           .titleId(ticket.titleId())
           .sourceIncarnation(ticket.sourceIncarnation())
           .expiryMs(ticket.expiryMs())
@@ -220,7 +220,7 @@ final class ReplyFormat {
               assignment.endPiece(),
               new Ticket(
                   ticket.leaseId(),
-                  ticket.viewerId(),
+                  ticket.subject(),
                   ticket.titleId(),
                   ticket.sourceIncarnation(),
                   ticket.expiryMs(),

@@ -67,12 +67,24 @@ class TicketAndPassTest {
     AccessKeys serverKeys =
         AccessKeys.parse(ring.addKey().activateKey(2).deriveAccessKeys().toText());
 
-    assertThat(serverKeys.verifyPass(pass, 12, NOW)).isEqualTo(-9);
+    assertThat(serverKeys.verifyPass(pass, 12, NOW)).isEqualTo(new AccessKeys.Grant(-9, null));
     assertRejected(RejectionCause.WRONG_ROLE, () -> serverKeys.verifyPass(pass, 13, NOW));
     assertRejected(RejectionCause.EXPIRED, () -> serverKeys.verifyPass(pass, 12, EXPIRY));
     assertRejected(RejectionCause.MALFORMED, () -> serverKeys.verifyPass(ticketText, 12, NOW));
     for (String altered : alterEachByte(pass, Short.BYTES)) {
       assertRejected(RejectionCause.FORGED, () -> serverKeys.verifyPass(altered, 12, NOW));
+    }
+  }
+
+  @Test
+  void contentPassCannotLoseOrChangeItsTag() throws RejectedException {
+    AccessKeys keys = ring.deriveAccessKeys();
+    String pass = keys.issuePass(9, 12, "f0".repeat(32), EXPIRY);
+
+    assertThat(keys.verifyPass(pass, 12, NOW))
+        .isEqualTo(new AccessKeys.Grant(9, new ContentTag(0xf0f0_f0f0_f0f0L)));
+    for (String altered : alterEachByte(pass, Short.BYTES)) {
+      assertRejected(RejectionCause.FORGED, () -> keys.verifyPass(altered, 12, NOW));
     }
   }
 

@@ -66,6 +66,8 @@ class TestVectorsTest {
         .isEqualTo(vectors.get("ticket"));
     assertThat(ring.deriveAccessKeys().issuePass(1001, 7, EXPIRY))
         .isEqualTo(vectors.get("access_pass"));
+    assertThat(ring.deriveAccessKeys().issuePass(1001, 7, "696992647e06" + "0".repeat(52), EXPIRY))
+        .isEqualTo(vectors.get("content_pass"));
   }
 
   @Test

@@ -20,6 +20,7 @@ import com.sowatch.protocol.Role;
 import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.AccountKeys;
+import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.content.CredentialGrant;
@@ -151,8 +152,10 @@ public final class AccountService implements AutoCloseable {
             .resolve(".%s-%s.gz".formatted(kind, address.toString().replaceAll("[^\\w.]", "-")));
   }
 
-  private String issueOwnPass(int titleId) {
-    return keys.readValue().getAccessKeys().issuePass(0, titleId, Instant.now().plusSeconds(600));
+  private String issueOwnPass(CatalogueEntry entry) {
+    return keys.readValue()
+        .getAccessKeys()
+        .issuePass(0, entry.title().id(), entry.manifestDigest(), Instant.now().plusSeconds(600));
   }
 
   private String issueOwnCredential() {
@@ -207,7 +210,11 @@ public final class AccountService implements AutoCloseable {
         keys.readValue()
             .getAccessKeys()
             .createSigner()
-            .signPass(viewer.peerId(), entry.title().id(), expiryEpochSecond);
+            .signPass(
+                viewer.peerId(),
+                entry.title().id(),
+                ContentTag.fromDigest(entry.manifestDigest()),
+                expiryEpochSecond);
     var descriptor =
         new TitleDescriptor(
             entry.name(),

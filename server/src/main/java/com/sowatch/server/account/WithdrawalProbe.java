@@ -1,6 +1,7 @@
 package com.sowatch.server.account;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Limits;
@@ -23,7 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ final class WithdrawalProbe implements AutoCloseable {
     }
   }
 
-  private final IntFunction<String> passIssuer;
+  private final Function<CatalogueEntry, String> passIssuer;
   private final LongSupplier clockMs;
   private final DirectClient client = new DirectClient(TIMEOUT);
   private final Map<Integer, Probe> probesByTitleId = new ConcurrentHashMap<>();
@@ -75,7 +76,7 @@ final class WithdrawalProbe implements AutoCloseable {
 
   private volatile boolean hasCompletedProbe;
 
-  WithdrawalProbe(IntFunction<String> passIssuer, LongSupplier clockMs) {
+  WithdrawalProbe(Function<CatalogueEntry, String> passIssuer, LongSupplier clockMs) {
     this.passIssuer = passIssuer;
     this.clockMs = clockMs;
   }
@@ -123,7 +124,6 @@ final class WithdrawalProbe implements AutoCloseable {
   private Probe startProbe(TitleLocation location, List<ServerAddress> namedServers, Probe probe) {
     Thread.startVirtualThread(() -> {
       try {
-        int titleId = location.entry().title().id();
         List<ServerAddress> omitted = new ArrayList<>(location.servers());
         omitted.removeAll(Set.copyOf(namedServers));
         Set<ServerAddress> selected = new HashSet<>(probe.answers.getRefusingServers());
@@ -132,7 +132,7 @@ final class WithdrawalProbe implements AutoCloseable {
         selectLatestServer(location.servers()).ifPresent(selected::add);
         CompletableFuture.allOf(
                 selected.stream()
-                    .map(server -> askServer(server, titleId, probe))
+                    .map(server -> askServer(server, location.entry(), probe))
                     .toArray(CompletableFuture<?>[]::new))
             .join();
       } finally {
@@ -182,9 +182,9 @@ final class WithdrawalProbe implements AutoCloseable {
   }
 
   /** No title has the requested piece, so the answer is 404 or 410, and takes no slot. */
-  private CompletableFuture<?> askServer(ServerAddress server, int titleId, Probe probe) {
-    String path = PieceProtocol.formatPiecePath(titleId, Limits.MAX_PIECE_COUNT);
-    var request = DirectClient.createRequest(server, path, passIssuer.apply(titleId));
+  private CompletableFuture<?> askServer(ServerAddress server, CatalogueEntry entry, Probe probe) {
+    String path = PieceProtocol.formatPiecePath(entry.title().id(), Limits.MAX_PIECE_COUNT);
+    var request = DirectClient.createRequest(server, path, passIssuer.apply(entry));
     return client
         .sendRequest(server, request.timeout(TIMEOUT).build(), BodyHandlers.ofString())
         .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)

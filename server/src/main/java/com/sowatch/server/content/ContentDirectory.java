@@ -292,6 +292,14 @@ public final class ContentDirectory implements PieceStore {
     return null;
   }
 
+  /** The catalogue's digest comes first, since nothing of a file that differs is served. */
+  @Override
+  public @Nullable String findDigest(int titleId) {
+    String expected = expectedDigests.apply(titleId);
+    FileVersion version = findVersion(titleId);
+    return expected != null || version == null ? expected : version.digest();
+  }
+
   @Override
   public @Nullable StoredPiece findPiece(int titleId, int piece) {
     Entry entry = entries.get(titleId);

@@ -101,7 +101,8 @@ class WithdrawalProbeTest {
     }
     probe =
         resources.push(
-            new WithdrawalProbe(titleId -> keys.issuePass(0, titleId, expiry), clockMs::get));
+            new WithdrawalProbe(
+                entry -> keys.issuePass(0, entry.title().id(), expiry), clockMs::get));
   }
 
   @AfterEach

@@ -9,6 +9,9 @@ public interface PieceStore {
   /** Returns the manifest, or null if the title is not held. Only this method may block. */
   @Nullable Manifest findManifest(int titleId);
 
+  /** Returns the manifest digest of the content under {@code titleId}, or null if there is none. */
+  @Nullable String findDigest(int titleId);
+
   /** Returns where the piece is stored, or null if it is not held. */
   @Nullable StoredPiece findPiece(int titleId, int piece);
 

@@ -6,6 +6,7 @@ import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.auth.AccessKeys;
+import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.TicketVerifier;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks each request's ticket or access pass, and puts it through the gate. Thread-safe. */
 public final class UploadAdmission {
-  /** An authenticated viewer, with its ticket unless it presented an access pass. */
-  record Requester(long viewerId, @Nullable Ticket ticket) {}
+  /** The bearer of an authentic pass, or of a ticket, for which {@code viewerId} is 0. */
+  record Requester(long viewerId, @Nullable Ticket ticket, @Nullable ContentTag contentTag) {}
 
   /** {@code network} is an IPv4 address, or the /56 prefix of an IPv6 subscriber. */
   private record DirectRequester(long viewerId, long network) {}
@@ -128,17 +129,26 @@ public final class UploadAdmission {
         Ticket ticket =
             ticketVerifier.verifyTicket(
                 authorization.substring(PieceProtocol.TICKET_PREFIX.length()));
-        return new Requester(ticket.viewerId(), ticket);
+        return new Requester(0, ticket, ContentTag.findInTicket(ticket));
       }
       if (keys != null && authorization.startsWith(PieceProtocol.PASS_PREFIX)) {
         String pass = authorization.substring(PieceProtocol.PASS_PREFIX.length());
-        return new Requester(keys.verifyPass(pass, titleId, Instant.now()), null);
+        AccessKeys.Grant grant = keys.verifyPass(pass, titleId, Instant.now());
+        return new Requester(grant.viewerId(), null, grant.contentTag());
       }
     } catch (RejectedException e) {
       throw refuseUnauthorized(String.valueOf(e.getMessage()));
     }
     throw refuseUnauthorized(
         "Authorization holds no ticket" + (keys == null ? "" : " or access pass"));
+  }
+
+  /** Refuses a ticket or pass that was issued for other content than that of {@code heldDigest}. */
+  void checkContent(Requester requester, @Nullable String heldDigest) throws RefusedException {
+    ContentTag tag = requester.contentTag();
+    if (tag != null && heldDigest != null && !tag.equals(ContentTag.fromDigest(heldDigest))) {
+      throw refuseUnauthorized("the ticket or pass is for other content under this title id");
+    }
   }
 
   /** Takes a slot for {@code upload}, and returns the time by which it must have ended. */

@@ -120,6 +120,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     UploadAdmission.Requester requester =
         server.admission().authenticateRequest(authorization, titleId);
+    server.admission().checkContent(requester, server.store().findDigest(titleId));
     TitleStatus titleStatus = server.admission().checkAvailability(titleId);
     if (path.group(2) == null) {
       sendManifest(titleId, requester.ticket());

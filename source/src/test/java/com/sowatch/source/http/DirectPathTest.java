@@ -126,7 +126,7 @@ class DirectPathTest {
   private void admitUpload(String address) throws RefusedException {
     long viewerId = nextViewerId++;
     UploadGate.Upload upload = () -> abortedViewerIds.add(viewerId);
-    var requester = new UploadAdmission.Requester(viewerId, null);
+    var requester = new UploadAdmission.Requester(viewerId, null, null);
     admission.admitUpload(upload, requester, 7, new InetSocketAddress(address, 1));
   }
 
@@ -145,6 +145,11 @@ class DirectPathTest {
   }
 
   private record ManifestStore(Manifest manifest) implements PieceStore {
+    @Override
+    public String findDigest(int titleId) {
+      return findManifest(titleId).getDigest();
+    }
+
     @Override
     public Manifest findManifest(int titleId) {
       return manifest;

@@ -8,6 +8,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.auth.AccessKeys;
+import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.TicketSigner;
@@ -87,6 +88,11 @@ class PieceServerTest {
         Manifest.fromHashes(PIECE_BYTES, PIECE_BYTES, Manifest.hashBytes(ByteBuffer.wrap(content)));
     store =
         new PieceStore() {
+          @Override
+          public String findDigest(int titleId) {
+            return findManifest(titleId).getDigest();
+          }
+
           @Override
           public Manifest findManifest(int titleId) {
             return manifest;
@@ -186,6 +192,23 @@ class PieceServerTest {
     }
     assertThat(fetchPath("manifest", createTicket(1, 30_000)).statusCode()).isEqualTo(403);
     assertThat(admission.getStatistics().peakActiveCount()).isZero();
+  }
+
+  @Test
+  void passAndTicketOpenOnlyTheirContent() throws Exception {
+    for (String digest : List.of(manifest.getDigest(), "ab".repeat(32))) {
+      int expectedStatus = digest.equals(manifest.getDigest()) ? 200 : 403;
+      String pass =
+          PieceProtocol.PASS_PREFIX
+              + keyRing.deriveAccessKeys().issuePass(2, TITLE_ID, digest, expiry);
+      long subject = ContentTag.fromDigest(digest).toTicketSubject();
+      long expiryMs = MonotonicClock.readMs() + 30_000;
+      String ticket = signTicket(new Ticket(1, subject, TITLE_ID, INCARNATION, expiryMs, 0, 0));
+
+      assertThat(fetchPath("manifest", pass).statusCode()).isEqualTo(expectedStatus);
+      assertThat(fetchPiece(pass).statusCode()).isEqualTo(expectedStatus);
+      assertThat(fetchPiece(ticket).statusCode()).isEqualTo(expectedStatus);
+    }
   }
 
   @Test

@@ -186,7 +186,7 @@ public final class CatalogueRoutes {
   private Set<Integer> listUnavailableIds(HttpCall call) throws HttpError, InterruptedException {
     String pass = Objects.requireNonNullElse(call.findBearerCredential(), "");
     try {
-      if (keyRing.get().deriveAccessKeys().verifyPass(pass, 0, Instant.now()) != 0) {
+      if (keyRing.get().deriveAccessKeys().verifyPass(pass, 0, Instant.now()).viewerId() != 0) {
         throw new HttpError(403, "the access pass is not for viewer 0");
       }
     } catch (RejectedException e) {

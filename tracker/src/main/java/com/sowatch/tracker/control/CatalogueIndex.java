@@ -11,6 +11,7 @@ import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
+import com.sowatch.protocol.auth.ContentTag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -61,6 +62,7 @@ final class CatalogueIndex {
   private final SetMultimap<String, Integer> formerIdsByName = HashMultimap.create();
   private @Nullable Set<Integer> ambiguousIds;
   private @Nullable Set<Integer> unavailableIdsCopy;
+  private @Nullable Map<Integer, ContentTag> contentTags;
   private @Nullable TitleStateLog stateLog;
   private Set<Integer> policyWithdrawnIds = Set.of();
   private long revision;
@@ -145,6 +147,19 @@ final class CatalogueIndex {
         .orElse(null);
   }
 
+  /** Returns the tag of every title, by id: the same instance while no record changes. */
+  synchronized Map<Integer, ContentTag> getContentTags() {
+    applyChanges();
+    if (contentTags == null) {
+      contentTags =
+          Map.copyOf(
+              Maps.transformValues(
+                  changesById,
+                  change -> ContentTag.fromDigest(change.record.entry().manifestDigest())));
+    }
+    return contentTags;
+  }
+
   synchronized TitleStateLog getStateLog() {
     applyChanges();
     if (stateLog == null) {
@@ -200,6 +215,7 @@ final class CatalogueIndex {
       originalIdsById.clear();
       formerIdsByName.clear();
       unavailableIdsCopy = null;
+      contentTags = null;
       stateLog = null;
       checksum = 0;
       publicationChecksum = 0;
@@ -283,6 +299,7 @@ final class CatalogueIndex {
     var change =
         new Change(recordRevision, titleId, record, previous == null ? 0 : previous.publicationMs);
     changesById.put(titleId, change);
+    contentTags = null;
     changes.add(change);
     idsByName.put(record.entry().name(), titleId);
     checksum += record.computeChecksum();

@@ -240,6 +240,7 @@ public final class ControlPlane implements AutoCloseable {
     Setting.Revision<Layout> current = layout.getRevision();
     // Read first, so that the policy is at least as new as this age says.
     long ageMs = store.getConfirmationAgeMs();
+    dataPlane.setContentTags(store.getCatalogueIndex().getContentTags());
     dataPlane.setTitleStates(store.getCatalogueIndex().getStateLog());
     dataPlane.setAmbiguousTitleIds(store.getCatalogueIndex().getAmbiguousIds());
     dataPlane.setPolicy(

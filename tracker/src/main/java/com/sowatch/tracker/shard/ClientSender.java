@@ -30,11 +30,15 @@ abstract sealed class ClientSender implements Sender {
   /** Whether the exchange's pass is for one of {@link NodeState#ambiguousTitleIds}. */
   boolean hasAmbiguousPass;
 
+  /** Set by the {@link GrantChecker}, before a shard sees this sender. */
+  long ticketSubject;
+
   private ClientSender(Credential credential, Endpoint origin) {
     Token token = credential.token();
     Endpoint address = Objects.requireNonNullElse(token.attestedAddress(), origin);
     SessionKey key = credential.sessionKey();
     peerId = token.peerId();
+    ticketSubject = peerId;
     role = token.role();
     addressHigh = address.addressHigh();
     addressLow = address.addressLow();
@@ -55,6 +59,11 @@ abstract sealed class ClientSender implements Sender {
   }
 
   @Override
+  public final long getTicketSubject() {
+    return ticketSubject;
+  }
+
+  @Override
   public final Endpoint getAddress() {
     return new Endpoint(addressHigh, addressLow, 0);
   }
@@ -65,6 +74,7 @@ abstract sealed class ClientSender implements Sender {
     return other instanceof ClientSender sender
         && getSessionKey().equals(sender.getSessionKey())
         && getAddress().equals(sender.getAddress())
+        && ticketSubject == sender.ticketSubject
         && hasSameRoute(sender);
   }
 

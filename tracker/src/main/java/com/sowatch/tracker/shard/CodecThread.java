@@ -105,10 +105,14 @@ final class CodecThread {
   }
 
   /** Runs {@code onGranted} on the loop, or else passes it the refusal of {@code request}. */
-  void submitGrantCheck(AuthorizedExchange request, Runnable onGranted, Consumer<Reply> onRefused) {
+  void submitGrantCheck(
+      AuthorizedExchange request,
+      ClientSender sender,
+      Runnable onGranted,
+      Consumer<Reply> onRefused) {
     loop.execute(() -> {
       adoptKeyRing();
-      if (checkGrant(request, onRefused)) {
+      if (checkGrant(request, sender, onRefused)) {
         onGranted.run();
       }
     });
@@ -148,7 +152,7 @@ final class CodecThread {
                 request.getCredential(), origin, datagram.socket(), datagram.content().remaining());
         sender.hasAmbiguousPass = node.isAmbiguous(request.getAccessPass());
         node.metrics.exchanges.incrementCount(request.getExchange().purpose());
-        if (checkGrant(request, refusal -> sealReply(sender, refusal))) {
+        if (checkGrant(request, sender, refusal -> sealReply(sender, refusal))) {
           requests.add(new Request(sender, request.getExchange(), receivedMs));
         }
       }
@@ -172,8 +176,9 @@ final class CodecThread {
     }
   }
 
-  private boolean checkGrant(AuthorizedExchange request, Consumer<Reply> onRefused) {
-    Refusal denial = grants.findRefusal(request, node, System.currentTimeMillis() / 1_000);
+  private boolean checkGrant(
+      AuthorizedExchange request, ClientSender sender, Consumer<Reply> onRefused) {
+    Refusal denial = grants.findRefusal(request, sender, node, System.currentTimeMillis() / 1_000);
     if (denial != null) {
       Reply reply = node.flagIfPolicyIsStale(Reply.refuse(request.getExchange(), denial, null));
       node.metrics.recordReply(reply);

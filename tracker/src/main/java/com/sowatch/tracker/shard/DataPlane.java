@@ -12,6 +12,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.TitleStateLog;
+import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.replication.Messenger;
@@ -194,6 +195,11 @@ public final class DataPlane implements AutoCloseable {
    */
   public void setAmbiguousTitleIds(Set<Integer> titleIds) {
     node.ambiguousTitleIds = titleIds;
+  }
+
+  /** Sets the tag of each registered title, by id. Passes for other content are refused. */
+  public void setContentTags(Map<Integer, ContentTag> tagsByTitleId) {
+    node.contentTags = tagsByTitleId;
   }
 
   public void setKeyRing(KeyRing keyRing) {

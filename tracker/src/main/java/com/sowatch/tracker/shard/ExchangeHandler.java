@@ -37,10 +37,11 @@ public final class ExchangeHandler {
   }
 
   private AccessPass parsePass(String text) {
+    AccessPass pass = AccessPass.parse(text);
     return node.keyRing
         .deriveAccessKeys()
         .createSigner()
-        .resolveExchangePass(AccessPass.parse(text));
+        .resolveExchangePass(pass, node.contentTags.get(pass.titleId()));
   }
 
   private void handleCall(HttpCall call) throws IOException, InterruptedException {

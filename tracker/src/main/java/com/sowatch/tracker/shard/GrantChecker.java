@@ -4,6 +4,7 @@ import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.auth.AccessPass;
+import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.PassSigner;
 import com.sowatch.protocol.auth.RejectedException;
@@ -28,10 +29,17 @@ final class GrantChecker {
 
   /**
    * Call before any other check. Every other reply then tells a viewer, also one that plays from
-   * its cache and has no demand, that the title of its pass is not withdrawn.
+   * its cache and has no demand, that the title of its pass is not withdrawn. A granted demand's
+   * tickets inherit the content tag of its pass, through {@code sender}.
    */
-  @Nullable Refusal findRefusal(AuthorizedExchange request, NodeState node, long nowEpochSecond) {
+  @Nullable Refusal findRefusal(
+      AuthorizedExchange request, ClientSender sender, NodeState node, long nowEpochSecond) {
     AccessPass pass = request.getAccessPass();
+    // An id that this catalogue lacks is served, since its sources compare the ticket's tag.
+    ContentTag registeredTag = pass == null ? null : node.contentTags.get(pass.titleId());
+    if (pass != null && registeredTag != null && !signer.mayOpenContent(pass, registeredTag)) {
+      return NOT_GRANTED;
+    }
     if (pass != null && node.context.policy.withdrawnTitleIds().contains(pass.titleId())) {
       return Refusal.createWithdrawal(
           RETRY_MS, node.getWithdrawalAgeMs(), node.findWithdrawalVersion(pass.titleId()));
@@ -44,7 +52,10 @@ final class GrantChecker {
       return NOT_GRANTED;
     }
     try {
-      signer.verifyPass(pass, demand.titleId(), nowEpochSecond);
+      ContentTag tag = signer.verifyPass(pass, demand.titleId(), nowEpochSecond);
+      if (tag != null) {
+        sender.ticketSubject = tag.toTicketSubject();
+      }
       return null;
     } catch (RejectedException _) {
       return NOT_GRANTED;

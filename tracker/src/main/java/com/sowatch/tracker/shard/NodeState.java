@@ -8,6 +8,7 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.auth.AccessPass;
+import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.util.List;
@@ -28,6 +29,7 @@ final class NodeState {
   volatile KeyRing keyRing;
   volatile TitleStateLog titleStates = new TitleStateLog(List.of());
   volatile Set<Integer> ambiguousTitleIds = Set.of();
+  volatile Map<Integer, ContentTag> contentTags = Map.of();
   volatile Map<Integer, List<Endpoint>> endpointsByNodeId = Map.of();
 
   /** From then on, the policy may lack a withdrawal. */

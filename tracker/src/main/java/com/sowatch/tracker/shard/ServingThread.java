@@ -146,6 +146,7 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
     }
     codecThread.submitGrantCheck(
         request,
+        sender,
         () ->
             execute(() -> {
               callPermits.release();

@@ -75,7 +75,7 @@ class DataPlaneTest {
 
     assertThat(assignment.endpoint()).hasToString("127.0.0.1:8080");
     var verifier = new TicketVerifier(peer.credential.sessionKey());
-    assertThat(verifier.verifyTicket(TicketText.formatTicket(assignment.ticket())).viewerId())
+    assertThat(verifier.verifyTicket(TicketText.formatTicket(assignment.ticket())).subject())
         .isEqualTo(2);
     for (Node follower : cluster.getFollowers()) {
       Reply reply =

@@ -10,15 +10,20 @@ import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.auth.AccessPass;
+import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.TicketSigner;
@@ -131,6 +136,75 @@ class HttpsExchangeTest {
     }
     String url = ExchangeJson.resolveBaseUrl(node.getUrl(), pass.deriveExchangePass());
     assertThat(ExchangeJson.resolveBaseUrl(URI.create(url), pass)).isEqualTo(url);
+  }
+
+  @Test
+  void passForOtherContentUnderTheIdIsRefused() throws Exception {
+    int titleId = TestClient.TITLE_ID + 60;
+    var registeredTag = new ContentTag(1);
+    cluster
+        .getNodes()
+        .forEach(node -> node.dataPlane().setContentTags(Map.of(titleId, registeredTag)));
+    Node node = cluster.getFollowers().getFirst();
+    long viewerId = 50;
+
+    for (ContentTag tag : Arrays.asList(registeredTag, new ContentTag(2), null)) {
+      boolean isGranted = tag == null || tag.equals(registeredTag);
+      for (Demand demand : Arrays.asList(new Demand(titleId, 0, 1, 1, 0, false, false), null)) {
+        for (boolean isExchangeForm : List.of(false, true)) {
+          AccessPass pass = issuePass(++viewerId, titleId, tag);
+          Purpose purpose = demand == null ? Purpose.HEARTBEAT : Purpose.JOIN;
+          var exchange = new Exchange(0, 1, 1, purpose, Stamp.NONE, 1, null, demand, Usage.NONE, 0);
+          var response =
+              postExchange(
+                  node,
+                  cluster.issueCredential(Role.VIEWER, viewerId).toText(),
+                  isExchangeForm ? pass.deriveExchangePass() : pass,
+                  ExchangeJson.encodeExchange(exchange));
+
+          Refusal refusal = ExchangeJson.decodeReply(response.body()).refusal();
+          assertThat(refusal == null ? null : refusal.reason())
+              .as("%s, %s, isExchangeForm=%s", tag, demand, isExchangeForm)
+              .isEqualTo(
+                  !isGranted
+                      ? RefusalReason.NOT_GRANTED
+                      : demand == null ? null : RefusalReason.NO_SOURCE);
+        }
+      }
+    }
+  }
+
+  @Test
+  void ticketInheritsTheTagOfAPassForATitleThatTheCatalogueLacks() throws Exception {
+    int titleId = TestClient.TITLE_ID + 70;
+    var holdings =
+        new HoldingsUpdate(0, 1, true, List.of(new Holding(titleId, RangeSet.of(0, 10))));
+    var demand = new Demand(titleId, 0, 1, 1, 0, false, false);
+    try (var peer = new TestClient(cluster.issueCredential(Role.VIEWER, 70));
+        var viewer = new TestClient(cluster.issueCredential(Role.VIEWER, 71))) {
+      peer.callLeader(cluster, Purpose.HEARTBEAT, new Offer(8_070, 1, 1, 0, 0, holdings));
+      Stamp echo = Stamp.NONE;
+      long sequence = 0;
+      for (ContentTag tag : Arrays.asList(new ContentTag(1), new ContentTag(2), null)) {
+        viewer.setAccessPass(issuePass(71, titleId, tag));
+        var join =
+            new Exchange(0, 1, ++sequence, Purpose.JOIN, echo, 1, null, demand, Usage.NONE, 0);
+
+        Reply reply = viewer.callTracker(cluster.waitForLeader().getEndpoint(), join);
+
+        Ticket ticket = reply.list().assignments().getFirst().ticket();
+        assertThat(ticket.subject()).isEqualTo(tag == null ? 71 : tag.toTicketSubject());
+        echo = reply.acknowledgement().stamp();
+      }
+    }
+  }
+
+  private static AccessPass issuePass(long viewerId, int titleId, ContentTag tag) {
+    return cluster
+        .keyRing
+        .deriveAccessKeys()
+        .createSigner()
+        .signPass(viewerId, titleId, tag, Instant.now().getEpochSecond() + 600);
   }
 
   @Test
