@@ -308,6 +308,23 @@ class Cluster:
         account.wait_until_ready()
         return account
 
+    def start_followers(
+        self,
+        server_count: int,
+        server_settings: Mapping[str, Any] | None = None,
+        **account_settings: Any,
+    ) -> None:
+        """Starts servers that share the directory `content`, and an account service."""
+        services: list[Service] = [
+            self.add_server(server_id, content_directory="content", **(server_settings or {}))
+            for server_id in range(1, server_count + 1)
+        ]
+        services.append(self.add_account_service(**account_settings))
+        for service in services:
+            service.start_process()
+        for service in services:
+            service.wait_until_ready(150)
+
     @property
     def account(self) -> AccountService:
         return self.account_services[0]

@@ -11,7 +11,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from harness import builds
@@ -95,7 +95,7 @@ class Run:
         shutil.rmtree(self.log_directory, ignore_errors=True)
         self.log_directory.mkdir(parents=True)
         self.start_time = time.monotonic()
-        self.deadline = self.start_time + 300 + 3 * test.seconds
+        self.deadline = self.start_time + (options.timeout or 300 + 3 * test.seconds)
         environment = {
             **{name: value for name, value in os.environ.items() if "SOWATCH" not in name},
             "PYTHONPATH": str(SUITE_DIRECTORY),
@@ -199,6 +199,8 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("selectors", nargs="*", metavar="AREA|NAME", help="default: all tests")
     parser.add_argument("--jobs", type=int, default=math.inf, help="default: as the cores allow")
+    parser.add_argument("--cores", type=int, help="for each test, instead of its own number")
+    parser.add_argument("--timeout", type=int, metavar="SECONDS", help="for each test")
     parser.add_argument("--control", action="store_true", help="omit each test's trigger")
     parser.add_argument("--list", action="store_true", help="print the tests, and run none")
     parser.add_argument("--build", type=Path, default=PROJECT_DIRECTORY, help="another checkout")
@@ -221,6 +223,8 @@ def main() -> int:
             sys.exit(f"no area or test is named {selector}; --list prints the names")
     if options.selectors:
         tests = [test for test in tests if any(map(test.matches_selector, options.selectors))]
+    if options.cores:
+        tests = [replace(test, cores=options.cores) for test in tests]
     if options.list:
         for test in tests:
             print(f"{test.name}  cores={test.cores}  seconds={test.seconds}")

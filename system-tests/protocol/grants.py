@@ -94,6 +94,13 @@ def decode_ticket(ticket: str) -> Message:
     return TICKET.unpack_fields(bytes.fromhex(ticket))
 
 
+def is_ticket_authentic(ticket_key: bytes, assignment: Message) -> bool:
+    ticket = bytes.fromhex(assignment["ticket"])
+    window = encode_window(assignment["first_cell"], assignment["cell_count"])
+    mac = compute_hmac(ticket_key, ticket[:TICKET_FIELD_BYTES] + window)[:MAC_BYTES]
+    return mac == ticket[TICKET_FIELD_BYTES:]
+
+
 def format_ticket(assignment: Message) -> str:
     """Returns the text form of the assignment's ticket, which includes the window."""
     ticket = bytes.fromhex(assignment["ticket"])

@@ -1,0 +1,49 @@
+"""The audit, with clients, operator actions and checks for the rest of the tracker protocol.
+
+It takes the options of audit.py.
+
+Added load: reachability classes and their changes, local endpoints, IPv6 and alternate endpoints,
+shared endpoints, changes of address, HTTPS exchanges, budget_cells and lease_limit_cells,
+incomplete updates, paged audits, dormant peers and waking, copiers, seeks, skipped pieces, failure
+reports, corrupt peers, invalid passes, and silences of up to 290 s. Addresses are attested in
+tokens.
+
+Added operator actions, at random during every fault: each policy lever and its undo, withdrawals,
+splits, `explain`. Added faults: grow_shards_during_failover, drain_leader, wait_quietly. The leak
+checks need a term of 37 s, which the last one gives.
+
+Checked promises: B2 to B5, C1, C2, C4, C6 to C11, C13, C14, C19 (bans only), A1 to A3 (at
+trackers), A7, A8, O16, and in part C16 (servers are never paced), C18 (no refusal below the rate),
+C23 (routes) and R13 (fallbacks are served). C5 is checked from min_map_version. An exception in a
+shard is found in the trackers' logs. R16 and O17 are exercised under these checks, but not timed.
+Not checked: B1, C3 and C12 (no transfers), B6 to B8, C15, C17 and C22 (scale), C20, C21, C24, and
+the count on a shared endpoint. B5_free_server judges one shard's budget;
+core/no_source_beside_idle_server.py judges real servers' slots over all shards.
+"""
+
+from harness.script import run_test
+from extended_checker import ExtendedChecker
+from extended_operator import ExtendedFaultInjector, OperatedWorkload
+from recording import check_history, parse_options, record_history
+
+
+def check_extended_audit():
+    options = parse_options(ExtendedFaultInjector)
+    history_file = options.history or record_history(
+        options, OperatedWorkload, ExtendedFaultInjector
+    )
+    violations = check_history(history_file, ExtendedChecker())
+    failures = [
+        line
+        for log_file in history_file.parent.glob("tracker*.log")
+        for line in log_file.read_text().splitlines()
+        if "giving up leadership" in line
+    ]
+    if failures:
+        print(*failures[:3], sep="\n")
+        violations["shard_exception"] = len(failures)
+    return not violations, f"violations: {violations}"
+
+
+if __name__ == "__main__":
+    run_test(check_extended_audit, seconds=320, cores=3)

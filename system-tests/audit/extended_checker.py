@@ -1,0 +1,741 @@
+"""Checks a history of extended_clients.py. Each added check is named after its promise;
+extended_audit.py lists them.
+"""
+
+import collections
+import math
+
+from protocol.client import LEASE_SECONDS
+from protocol.credentials import Credential
+from protocol.encoding import encode_holdings
+from protocol.grants import CELLS_PER_FRAME, decode_access_pass, decode_ticket, is_ticket_authentic
+from protocol.messages import REACHABILITIES, TITLES_PER_SCOPE, ZERO_STAMP
+from checker import RETENTION_SECONDS, SERVER_END_PIECE, Checker, is_range_covered
+from extended_clients import expand_slots
+from testbed import SHARD_COUNT
+
+CHARGED_SECONDS = 33.5
+LEVER_DELAY_SECONDS = 10
+WITHDRAWAL_DELAY_SECONDS = 60
+CANDIDATE_SECONDS = 20
+LENGTH_CREDENTIAL = Credential((1, bytes(32)), 0, False, "192.0.2.1")
+
+
+def is_ipv6(address):
+    return ":" in address
+
+
+def get_connectivity(request):
+    return request["exchange"].get("connectivity") or {}
+
+
+def is_tcp_only(request):
+    return request.get("is_http") or get_connectivity(request).get("reachability") in (
+        None,
+        "UDP_BLOCKED",
+    )
+
+
+def get_source_class(request):
+    reported = get_connectivity(request).get("reachability")
+    if reported in (None, "OPEN"):
+        return "OPEN"
+    return "UDP_BLOCKED" if request.get("is_http") and reported != "UNKNOWN" else reported
+
+
+def is_behind_same_router(viewer_request, source_request):
+    return viewer_request["address"] == source_request["address"] and all(
+        get_connectivity(request).get("local_endpoint") and not is_tcp_only(request)
+        for request in (viewer_request, source_request)
+    )
+
+
+def can_connect(viewer_request, source_request):
+    """The table of docs/architecture.md: Reachability. An unclassified end is not known to fail."""
+    viewer_class = (
+        "UDP_BLOCKED"
+        if is_tcp_only(viewer_request)
+        else get_connectivity(viewer_request)["reachability"]
+    )
+    allowed_viewer_classes = {
+        "INDEPENDENT_MAPPING": ("UNKNOWN", "OPEN", "INDEPENDENT_MAPPING"),
+        "DEPENDENT_MAPPING": ("UNKNOWN", "OPEN"),
+        "UDP_BLOCKED": (),
+    }
+    return viewer_class in allowed_viewer_classes.get(
+        get_source_class(source_request), REACHABILITIES
+    ) or is_behind_same_router(viewer_request, source_request)
+
+
+def list_cells(window):
+    return [(window[0] + offset) % CELLS_PER_FRAME for offset in range(window[1])]
+
+
+def has_valid_pass(request):
+    exchange = request["exchange"]
+    fields = exchange.get("access_pass") and decode_access_pass(exchange["access_pass"])
+    return bool(
+        fields
+        and fields["viewer_id"] == request["peer_id"]
+        and fields["title_id"] == exchange["demand"]["title_id"]
+        and fields["expiry"] > 1_000_000_000
+        and fields["mac"] != "0" * 32
+    )
+
+
+class ExtendedChecker(Checker):
+    def __init__(self):
+        super().__init__()
+        self.origin_port = None
+        self.requests = collections.defaultdict(list)
+        self.stored_states = collections.defaultdict(lambda: {0: [{}]})
+        self.issued_leases = collections.defaultdict(dict)
+        self.issued_by_session = collections.defaultdict(dict)
+        self.first_lease_times = {}
+        self.term_start_times = {}
+        self.last_http_failure_times = collections.defaultdict(lambda: -math.inf)
+        self.accusers = collections.defaultdict(dict)
+        self.levers = {}
+        self.server_ids = []
+        self.deferred_checks = collections.deque()
+        self.grant_times = collections.defaultdict(list)
+
+    def handle_origin(self, event):
+        self.origin_port = event["port"]
+
+    def handle_client(self, event):
+        super().handle_client(event)
+        if event["is_server"] and not event["is_probe"]:
+            self.server_ids.append(event["peer_id"])
+
+    def handle_http_error(self, event):
+        self.counts[f"HTTPS status {event['status']}"] += 1
+        self.last_http_failure_times[event["shard_id"]] = event["time"]
+        if event["status"] not in (0, 503, 504):
+            self.report_violation(
+                "https_status", event, f"status {event['status']}: {event['text']}"
+            )
+
+    def handle_rendezvous_notice(self, event):
+        self.counts["rendezvous notices"] += 1
+
+    def handle_lever(self, event):
+        """The state is `changing` from before a request until it has succeeded, and then `on` or
+        `off`.
+        """
+        self.levers[event["lever"], event["target"]] = event
+        self.counts[f"levers set: {event['lever']}"] += event["state"] == "on"
+
+    def is_lever_on(self, lever, target, request, delay_seconds=LEVER_DELAY_SECONDS):
+        event = self.levers.get((lever, target))
+        return bool(
+            event and event["state"] == "on" and request["time"] > event["time"] + delay_seconds
+        )
+
+    def is_lever_off(self, lever, target, request):
+        event = self.levers.get((lever, target))
+        return not event or (
+            event["state"] == "off" and request["time"] > event["time"] + WITHDRAWAL_DELAY_SECONDS
+        )
+
+    def handle_groups(self, event):
+        self.group_names = event["group_names"]
+
+    def get_isp_name(self, address):
+        return self.group_names.get(address, "").split(":")[0]
+
+    def handle_exchange(self, event):
+        client = self.clients[event["peer_id"]]
+        event.setdefault("address", client["endpoint"][0])
+        event.setdefault("ticket_key", client["ticket_key"])
+        event["acknowledgements"] = []
+        super().handle_exchange(event)
+        exchange = event["exchange"]
+        offer = exchange["offer"]
+        self.counts["exchanges over HTTPS"] += bool(event.get("is_http"))
+        if exchange["purpose"] != "AUDIT":
+            self.requests[event["peer_id"], exchange["shard_id"]].append(event)
+        if offer:
+            self.counts["offers with budget_cells"] += bool(offer.get("budget_cells"))
+            self.counts["offers with an incomplete update"] += not offer.get("is_complete", True)
+            states = self.stored_states[
+                event["peer_id"], exchange["incarnation"], exchange["shard_id"]
+            ]
+            bases = (
+                [
+                    state
+                    for sequence, candidates in states.items()
+                    if offer["base_sequence"] <= sequence < offer["sequence"]
+                    for state in candidates
+                ]
+                if offer["base_sequence"]
+                else [{}]
+            )
+            for base in bases:
+                merged = {
+                    scope: bounds
+                    for scope, bounds in {**base, **dict(offer["holdings"])}.items()
+                    if bounds
+                }
+                if merged not in states.setdefault(offer["sequence"], []):
+                    states[offer["sequence"]].append(merged)
+
+    def list_candidate_requests(self, source_id, event, request):
+        """Returns the source's exchanges that can have been its latest at the leader that decided
+        `event`.
+        """
+        term = event["reply"]["acknowledgement"]["stamp"][0]
+        candidates = []
+        for candidate in reversed(self.requests[source_id, event["reply"]["shard_id"]]):
+            if candidate["time"] < request["time"] - CANDIDATE_SECONDS - 3:
+                break
+            candidates.append(candidate)
+            if any(
+                time < request["time"] and acknowledgement["stamp"][0] == term
+                for time, acknowledgement in candidate["acknowledgements"]
+            ):
+                break
+        return candidates
+
+    def handle_reply(self, event):
+        while self.deferred_checks and self.deferred_checks[0][0] < event["time"]:
+            self.deferred_checks.popleft()[1]()
+        reply = event["reply"]
+        request = self.exchanges[event["peer_id"], reply["incarnation"], reply["sequence"]]
+        self.check_reply_form(event, request)
+        self.check_access(event, request)
+        if acknowledgement := reply.get("acknowledgement"):
+            self.term_start_times.setdefault(
+                (reply["shard_id"], acknowledgement["stamp"][0]), event["time"]
+            )
+            if request["exchange"]["purpose"] != "AUDIT":
+                self.check_incarnation(event, request)
+                request["acknowledgements"].append((event["time"], acknowledgement))
+                self.record_accusations(event, request)
+                self.record_releases(event, request)
+                self.check_lease_leak(event, request)
+                self.check_free_server(event, request)
+        super().handle_reply(event)
+
+    def check_explicit_answer(self, event, request):
+        if event["reply"].get("refusal", {}).get("reason") == "NOT_GRANTED" and not has_valid_pass(
+            request
+        ):
+            self.counts["refusals NOT_GRANTED"] += 1
+        else:
+            super().check_explicit_answer(event, request)
+
+    def check_reply_form(self, event, request):
+        reply, length = event["reply"], event["datagram_length"]
+        reason = reply.get("refusal", {}).get("reason")
+        if (
+            length
+            and length > 3 * 124
+            and length > min(1400, 3 * len(LENGTH_CREDENTIAL.seal_exchange(request["exchange"])))
+        ):
+            self.report_violation("A7_datagram_length", event, f"a reply has {length} bytes")
+        # Servers learn of added shards about 1 s before those have a route.
+        if (
+            reason in ("NOT_LEADER", "WRONG_SHARD")
+            and "route" not in reply
+            and reply["shard_id"] < SHARD_COUNT
+        ):
+            self.report_violation(
+                "C23_route", event, f"{reason} from shard {reply['shard_id']} has no route"
+            )
+        if (
+            reason not in (None, "WRONG_SHARD", "ECHO_REQUIRED")
+            and not reply["refusal"]["retry_after_ms"]
+        ):
+            self.report_violation("C11_retry_time", event, f"{reason} has no retry time")
+        if reason == "WRONG_SHARD" and request["exchange"]["demand"]["is_fallback"]:
+            self.report_violation("R13_fallback", event, "a demand with is_fallback was redirected")
+        if reason == "RATE_LIMITED" and not self.clients[event["peer_id"]]["is_probe"]:
+            self.report_violation(
+                "C18_rate_limit", event, f"peer {event['peer_id']} is below the rate limit"
+            )
+        if reply["pace_ms"] and self.clients[event["peer_id"]]["is_server"]:
+            self.report_violation("C16_paced_server", event, f"pace_ms is {reply['pace_ms']}")
+        advice = reply.get("cache_advice", {})
+        self.counts["wake requests"] += advice.get("wake_shard_id") is not None
+        self.counts["copy orders"] += bool(advice.get("copy_order"))
+
+    def check_access(self, event, request):
+        exchange, reason = request["exchange"], event["reply"].get("refusal", {}).get("reason")
+        is_forwarding_failure = request.get("is_http") and reason in ("NOT_LEADER", "NO_QUORUM")
+        if is_forwarding_failure:
+            return
+        if (
+            exchange["demand"]
+            and not has_valid_pass(request)
+            and reason not in ("NOT_GRANTED", "TITLE_WITHDRAWN")
+        ):
+            self.report_violation(
+                "A1_grant", event, f"a demand without a valid pass got {event['reply']}"
+            )
+        title_id = (
+            exchange.get("access_pass") and decode_access_pass(exchange["access_pass"])["title_id"]
+        )
+        if self.is_lever_on("withdrawn-titles", title_id, request, WITHDRAWAL_DELAY_SECONDS):
+            self.counts["exchanges 60 s after a withdrawal"] += 1
+            if reason != "TITLE_WITHDRAWN":
+                self.report_violation(
+                    "A2_A3_withdrawal", event, f"withdrawn title {title_id} got {event['reply']}"
+                )
+        if reason == "TITLE_WITHDRAWN" and self.is_lever_off("withdrawn-titles", title_id, request):
+            self.report_violation("O16_undo", event, f"title {title_id} is not withdrawn")
+
+    def check_incarnation(self, event, request):
+        """A source with stored holdings is known to every leader, so its next incarnation needs an
+        echo.
+        """
+        exchange = request["exchange"]
+        if tuple(exchange["echo"]) != ZERO_STAMP or event["time"] - request["time"] > 3:
+            return
+        requests = self.requests[event["peer_id"], exchange["shard_id"]]
+        if any(
+            other["exchange"]["incarnation"] == exchange["incarnation"]
+            and any(other["exchange"]["echo"])
+            for other in requests
+        ):
+            return
+        if any(
+            other["exchange"]["incarnation"] != exchange["incarnation"]
+            and request["time"] - other["time"] < RETENTION_SECONDS
+            and any(
+                time < request["time"] and acknowledgement["holdings_sequence"]
+                for time, acknowledgement in other["acknowledgements"]
+            )
+            for other in requests
+        ):
+            self.report_violation(
+                "A8_incarnation", event, f"peer {event['peer_id']} was acknowledged without an echo"
+            )
+
+    def record_accusations(self, event, request):
+        """Counts only accusers whose lease is certainly still charged, which excludes the known
+        late reports.
+        """
+        exchange = request["exchange"]
+        leases = self.issued_by_session[
+            event["peer_id"], exchange["incarnation"], exchange["shard_id"]
+        ]
+        for source_id, kind in exchange.get("failures", ()):
+            if (
+                kind == "CORRUPT"
+                and not self.clients[source_id]["is_server"]
+                and any(
+                    lease["source_id"] == source_id
+                    and lease["sequence"] < exchange["sequence"]
+                    and event["time"] < lease["requested_at"] + LEASE_SECONDS
+                    for lease in leases.values()
+                )
+            ):
+                accusers = self.accusers[source_id, exchange["shard_id"]]
+                self.counts["peers with two accusers"] += (
+                    len(accusers) == 1 and event["peer_id"] not in accusers
+                )
+                accusers.setdefault(
+                    event["peer_id"], (event["time"], event["reply"]["acknowledgement"]["stamp"][0])
+                )
+
+    def record_releases(self, event, request):
+        exchange = request["exchange"]
+        leases = self.issued_by_session[
+            event["peer_id"], exchange["incarnation"], exchange["shard_id"]
+        ]
+        for lease_id in [
+            key
+            for key, lease in leases.items()
+            if lease["sequence"] < exchange["sequence"] and key not in exchange["lease_ids"]
+        ]:
+            lease = leases.pop(lease_id)
+            lease["charged_until"] = min(lease["charged_until"], event["time"])
+
+    def list_charged_leases(self, source_id, shard_id, start_time, end_time):
+        """Returns every lease in any reply that can have been charged at some time between
+        start_time and end_time.
+        """
+        leases = self.issued_leases[source_id, shard_id]
+        for lease_id in [
+            key for key, lease in leases.items() if lease["charged_until"] < start_time - 100
+        ]:
+            del leases[lease_id]
+        return [
+            lease
+            for lease in leases.values()
+            if lease["charged_until"] >= start_time and lease["granted_after"] <= end_time
+        ]
+
+    def is_history_complete(self, event):
+        """Returns whether the clients have seen every grant that the leader of `event` can still be
+        charging.
+        """
+        shard_id = event["reply"]["shard_id"]
+        term_start_time = self.term_start_times[
+            shard_id, event["reply"]["acknowledgement"]["stamp"][0]
+        ]
+        times = self.answer_times["acknowledgement"][shard_id][-600:]
+        has_gap = any(
+            later - earlier > 1.5 and later > event["time"] - CHARGED_SECONDS
+            for earlier, later in zip(times, times[1:])
+        )
+        return (
+            not has_gap
+            and event["time"] - max(term_start_time, self.last_http_failure_times[shard_id])
+            > CHARGED_SECONDS + 3
+        )
+
+    def check_lease_leak(self, event, request):
+        lease_count = event["reply"]["acknowledgement"]["lease_count"]
+
+        def check_count():
+            if self.is_history_complete(event):
+                self.counts["lease counts checked for leaks"] += 1
+                limit = len(
+                    self.list_charged_leases(
+                        event["peer_id"], event["reply"]["shard_id"], request["time"], event["time"]
+                    )
+                )
+                if lease_count > limit:
+                    self.report_violation(
+                        "C4_lease_leak",
+                        event,
+                        f"source {event['peer_id']} is charged {lease_count} leases in "
+                        f"shard {event['reply']['shard_id']}, expected at most {limit}",
+                    )
+
+        if lease_count and not self.clients[event["peer_id"]]["is_probe"]:
+            self.deferred_checks.append((event["time"] + 4, check_count))
+
+    def check_free_server(self, event, request):
+        """NO_SOURCE is wrong if the leader has confirmed a server's budget that exceeds all leases
+        on it.
+        """
+        if (
+            event["reply"].get("refusal", {}).get("reason") != "NO_SOURCE"
+            or event["time"] - request["time"] > 3
+        ):
+            return
+        shard_id, term = event["reply"]["shard_id"], event["reply"]["acknowledgement"]["stamp"][0]
+        scope, remainder = divmod(request["exchange"]["demand"]["title_id"], TITLES_PER_SCOPE)
+        budgets = {}
+        for server_id in self.server_ids:
+            candidates = self.list_candidate_requests(server_id, event, request)
+            if len(candidates) != 1 or event["time"] - candidates[0]["time"] > 3:
+                continue
+            (candidate,) = candidates
+            exchange, offer = candidate["exchange"], candidate["exchange"]["offer"]
+            if (
+                candidate["acknowledgements"]
+                and offer["is_complete"]
+                and all(
+                    each["is_echo_fresh"]
+                    and each["stamp"][0] == term == exchange["echo"][0]
+                    and each["stamp"][1] - exchange["echo"][1] < 10_000
+                    and each["holdings_sequence"] == offer["sequence"]
+                    for _, each in candidate["acknowledgements"]
+                )
+                and (
+                    offer["alternate_endpoint"]
+                    or is_ipv6(candidate["address"]) == is_ipv6(request["address"])
+                )
+                and self.is_lever_off("excluded-sources", server_id, request)
+                and self.is_lever_off(
+                    "drained-groups", self.group_names.get(candidate["address"]), request
+                )
+                and all(
+                    is_range_covered(state.get(scope, ()), remainder, remainder + 1)
+                    for state in self.stored_states[server_id, exchange["incarnation"], shard_id][
+                        offer["sequence"]
+                    ]
+                )
+            ):
+                budgets[server_id] = offer["budget"]
+
+        def check_budgets():
+            if self.is_history_complete(event):
+                self.counts["NO_SOURCE refusals checked against server budgets"] += 1
+                for server_id, budget in budgets.items():
+                    lease_count = len(
+                        self.list_charged_leases(
+                            server_id, shard_id, request["time"], event["time"]
+                        )
+                    )
+                    if lease_count < budget:
+                        self.report_violation(
+                            "B5_free_server",
+                            event,
+                            f"peer {event['peer_id']} got NO_SOURCE from shard {shard_id}; "
+                            f"server {server_id} has budget {budget} and at most {lease_count} "
+                            "leases",
+                        )
+
+        if budgets:
+            self.deferred_checks.append((event["time"] + 4, check_budgets))
+
+    def check_durability(self, event, request):
+        """An audit returns one page, and a sequence may have several contents if incomplete updates
+        were lost.
+        """
+        reply, exchange = event["reply"], request["exchange"]
+        if exchange["purpose"] == "AUDIT":
+            session = (event["peer_id"], reply["incarnation"], reply["shard_id"])
+            sequence, page = (
+                reply["acknowledgement"]["holdings_sequence"],
+                reply["acknowledgement"]["stored_holdings"],
+            )
+            for state in self.stored_states[session].get(sequence, ()):
+                expected = []
+                for holding in sorted(
+                    [scope, bounds]
+                    for scope, bounds in state.items()
+                    if scope >= exchange.get("audit_first_scope", 0)
+                ):
+                    if len(encode_holdings([*expected, holding])) - 2 > 640:
+                        break
+                    expected.append(holding)
+                self.registrations[session].holdings_by_sequence[sequence] = dict(expected)
+                if expected == page:
+                    break
+        super().check_durability(event, request)
+
+    def check_coverage(self, event, request, source_id, incarnation, first_piece, end_piece):
+        title_id = request["exchange"]["demand"]["title_id"]
+        if self.clients[source_id]["is_server"]:
+            scope, start = divmod(title_id, TITLES_PER_SCOPE)
+            end = start + 1 if end_piece == SERVER_END_PIECE else math.inf
+        else:
+            scope, start, end = title_id, first_piece, end_piece
+        for candidate in self.list_candidate_requests(source_id, event, request):
+            exchange = candidate["exchange"]
+            if (
+                exchange["offer"]
+                and incarnation in (None, exchange["incarnation"])
+                and any(
+                    is_range_covered(state.get(scope, ()), start, end)
+                    for state in self.stored_states[
+                        source_id, exchange["incarnation"], exchange["shard_id"]
+                    ].get(exchange["offer"]["sequence"], ())
+                )
+            ):
+                return
+        self.report_violation(
+            "unreported_pieces",
+            event,
+            f"source {source_id} had not reported title {title_id} "
+            f"pieces [{first_piece}, {end_piece}) to shard {event['reply']['shard_id']}",
+        )
+
+    def check_assignment(self, event, request, assignment):
+        source_id, demand, shard_id = (
+            assignment["source_id"],
+            request["exchange"]["demand"],
+            event["reply"]["shard_id"],
+        )
+        source, ticket = self.clients.get(source_id), decode_ticket(assignment["ticket"])
+        first_piece = demand["first_piece"] + assignment["skipped_piece_count"]
+        min_piece_count = 1 if assignment["skipped_piece_count"] else max(1, demand["piece_count"])
+        if (
+            source is None
+            or source_id == event["peer_id"]
+            or assignment["is_server"] != source["is_server"]
+            or (ticket["viewer_id"], ticket["title_id"]) != (event["peer_id"], demand["title_id"])
+            or ticket["expiry_ms"]
+            > (event["time"] + LEASE_SECONDS) * 1000 + source["clock_offset_ms"] + 5
+            or assignment["end_piece"] < first_piece + min_piece_count
+        ):
+            self.report_violation(
+                "wrong_list", event, f"{assignment} contradicts source {source} or demand {demand}"
+            )
+            return
+        is_renewal = (
+            self.first_lease_times.setdefault(assignment["lease_id"], event["time"]) < event["time"]
+        )
+        for name, is_counted in (
+            ("assignments", True),
+            ("assignments to peers", not source["is_server"]),
+            ("assignments to copiers", request["exchange"].get("is_copier", False)),
+            ("assignments over IPv6", is_ipv6(assignment["endpoint"][0])),
+            ("assignments with a local endpoint", bool(assignment["local_endpoint"])),
+            (f"assignments with path {assignment['path_kind']}", True),
+        ):
+            self.counts[name] += is_counted
+        self.lease_tickets[event["peer_id"], assignment["lease_id"]] = (
+            source_id,
+            ticket["source_incarnation"],
+        )
+        self.record_lease(event, request, assignment)
+        self.check_silence(event, source_id)
+        self.check_window(event, demand, source, assignment)
+        self.check_coverage(
+            event,
+            request,
+            source_id,
+            ticket["source_incarnation"],
+            first_piece,
+            assignment["end_piece"],
+        )
+        if event["is_accepted"]:
+            self.check_slots(event, request, assignment)
+        self.check_ban(event, request, source_id)
+        candidates = self.list_candidate_requests(source_id, event, request)
+        for check, is_satisfied in self.list_source_conditions(
+            event, request, assignment, ticket, is_renewal
+        ):
+            satisfying = list(filter(is_satisfied, candidates))
+            if not satisfying:
+                self.report_violation(
+                    check,
+                    event,
+                    f"peer {event['peer_id']} sequence {request['exchange']['sequence']} "
+                    f"got {assignment} from shard {shard_id}",
+                )
+            candidates = satisfying or candidates
+
+    def record_lease(self, event, request, assignment):
+        exchange = request["exchange"]
+        lease = self.issued_leases[assignment["source_id"], exchange["shard_id"]].setdefault(
+            assignment["lease_id"],
+            {
+                "source_id": assignment["source_id"],
+                "sequence": exchange["sequence"],
+                "granted_after": request["time"],
+            },
+        )
+        lease.update(
+            charged_until=event["time"] + CHARGED_SECONDS,
+            requested_at=request["time"],
+            listed_at=event["time"],
+            window=(assignment["first_cell"], assignment["cell_count"]),
+        )
+        self.issued_by_session[event["peer_id"], exchange["incarnation"], exchange["shard_id"]][
+            assignment["lease_id"]
+        ] = lease
+
+    def check_ban(self, event, request, source_id):
+        terms = [
+            term
+            for time, term in self.accusers.get(
+                (source_id, event["reply"]["shard_id"]), {}
+            ).values()
+            if time < request["time"]
+        ]
+        if len(terms) >= 2:
+            self.report_violation(
+                "C19_ban_across_terms" if len(set(terms)) == len(terms) else "C19_ban",
+                event,
+                f"source {source_id} is listed after accusations in terms {terms}",
+            )
+
+    def list_source_conditions(self, event, request, assignment, ticket, is_renewal):
+        """Returns (check, predicate) pairs. One of the source's candidate exchanges must satisfy
+        all predicates.
+        """
+        source_id, is_server, shard_id = (
+            assignment["source_id"],
+            assignment["is_server"],
+            event["reply"]["shard_id"],
+        )
+        term, time_ms, _ = event["reply"]["acknowledgement"]["stamp"]
+        cells = list_cells((assignment["first_cell"], assignment["cell_count"]))
+
+        def is_complete(candidate):
+            exchange = candidate["exchange"]
+            return (
+                exchange["offer"]
+                and exchange["offer"].get("is_complete", True)
+                and exchange["incarnation"] == ticket["source_incarnation"]
+            )
+
+        def is_echo_fresh(candidate):
+            echo = candidate["exchange"]["echo"]
+            verdicts = [
+                each["is_echo_fresh"]
+                for _, each in candidate["acknowledgements"]
+                if each["stamp"][0] == term
+            ]
+            return (
+                echo[0]
+                and (echo[0] != term or time_ms - echo[1] <= 15_000)
+                and (not verdicts or any(verdicts))
+            )
+
+        def has_ticket_key(candidate):
+            return is_ticket_authentic(bytes.fromhex(candidate["ticket_key"]), assignment)
+
+        def has_endpoint(candidate):
+            offer = candidate["exchange"]["offer"] or {}
+            port = offer.get("port") if assignment["path_kind"] == "TCP" else self.origin_port
+            return (
+                assignment["endpoint"]
+                in ([candidate["address"], port], offer.get("alternate_endpoint"))
+                and is_ipv6(assignment["endpoint"][0]) == is_ipv6(request["address"])
+                and assignment["key_fingerprint"]
+                == get_connectivity(candidate).get("key_fingerprint")
+                and (not assignment["local_endpoint"] or candidate["address"] == request["address"])
+            )
+
+        def is_within_lease_limit(candidate):
+            """Counts the usable leases that were issued after the source's offer had been
+            acknowledged.
+            """
+            offer = candidate["exchange"]["offer"] or {}
+            limits = expand_slots(offer.get("lease_limit", 0), offer.get("lease_limit_cells", 0))
+            acknowledged_at = min(
+                (time for time, _ in candidate["acknowledgements"]), default=math.inf
+            )
+            windows = [
+                window
+                for (_, lease_id), (expiry, lease_shard_id, window) in self.source_leases[
+                    source_id
+                ].items()
+                if lease_shard_id == shard_id
+                and lease_id != assignment["lease_id"]
+                and expiry - LEASE_SECONDS > acknowledged_at
+            ]
+            if len(windows) < offer.get("lease_limit", 0) or not event["is_accepted"]:
+                windows = []
+            counts = collections.Counter(cell for window in windows for cell in list_cells(window))
+            return all(counts[cell] < limits[cell] for cell in cells)
+
+        def is_allowed_by_policy(candidate):
+            if self.is_lever_on("excluded-sources", source_id, request):
+                return False
+            if is_server:
+                return not self.is_lever_on(
+                    "drained-groups", self.group_names.get(candidate["address"]), request
+                )
+            return not any(
+                self.is_lever_on("server-only-isps", self.get_isp_name(each["address"]), request)
+                for each in (request, candidate)
+            )
+
+        def is_allowed_by_traversal(candidate):
+            return not self.is_lever_on("traversal", None, request) or get_source_class(
+                candidate
+            ) in ("OPEN", "UNKNOWN")
+
+        def is_allowed_for_copier(candidate):
+            return not request["exchange"].get("is_copier") or (
+                not is_server
+                and self.get_isp_name(candidate["address"]) == self.get_isp_name(request["address"])
+            )
+
+        return (
+            ("C14_incomplete_update", is_complete),
+            ("C10_C14_stale_echo", is_echo_fresh),
+            ("A5_ticket_key", has_ticket_key),
+            ("C13_endpoint", has_endpoint),
+            ("C2_lease_limit", is_within_lease_limit),
+            ("O16_lever", is_allowed_by_policy),
+            (
+                "C13_pair_renewed" if is_renewal else "C13_pair",
+                lambda candidate: is_server or can_connect(request, candidate),
+            ),
+            (
+                "O16_traversal_same_router" if assignment["local_endpoint"] else "O16_traversal",
+                is_allowed_by_traversal,
+            ),
+            ("copier_source", is_allowed_for_copier),
+        )
