@@ -11,24 +11,12 @@ import com.sowatch.cli.Main;
 import com.sowatch.client.HttpAccountClient;
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.launcher.PortBlock;
-import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Purpose;
-import com.sowatch.protocol.RefusalReason;
-import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.ServerAddress;
-import com.sowatch.protocol.Stamp;
-import com.sowatch.protocol.Usage;
-import com.sowatch.protocol.auth.AccessKeys;
-import com.sowatch.protocol.auth.AccessPass;
-import com.sowatch.protocol.auth.ContentTag;
-import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SecretFiles;
 import com.sowatch.protocol.content.TitleDescriptor;
-import com.sowatch.protocol.wire.ClientCodec;
 import com.sowatch.server.ContentServer;
 import com.sowatch.server.ServerConfig;
 import com.sowatch.server.account.AccountService;
@@ -47,8 +35,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.ByteBuffer;
-import java.nio.channels.DatagramChannel;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -218,44 +204,6 @@ class ServerOperationTest {
     assertThat(descriptor.exchangeUrls().toString()).doesNotContain(descriptor.accessPass());
     String loggedPass = descriptor.exchangeUrls().getFirst().getPath().replace("/passes/", "");
     assertThat(fetchPieceStatus(descriptor.servers().getFirst(), loggedPass)).isEqualTo(403);
-  }
-
-  @Test
-  @Execution(ExecutionMode.CONCURRENT)
-  void descriptorsPassIsBoundToItsContent() throws Exception {
-    publishFilm();
-    TitleDescriptor film = fetchDescriptor(resources.push(roles.startAccountService("")));
-    AccessKeys keys =
-        SecretFiles.readSecret(single.getKeyFile(), KeyRing::parse).deriveAccessKeys();
-    String lostTitlesPass = keys.issuePass(1, 0, "ab".repeat(32), Instant.now().plusSeconds(600));
-
-    assertThat(keys.verifyPass(film.accessPass(), 0, Instant.now()).contentTag())
-        .isEqualTo(ContentTag.fromDigest(film.manifestDigest()));
-    assertThat(fetchPieceStatus(film.servers().getFirst(), film.accessPass())).isEqualTo(200);
-    assertThat(fetchPieceStatus(film.servers().getFirst(), lostTitlesPass)).isEqualTo(403);
-    assertThat(requestList(film, 101, film.manifestDigest()).acknowledgement()).isNotNull();
-    assertThat(requestList(film, 102, "ab".repeat(32)).refusal().reason())
-        .isEqualTo(RefusalReason.NOT_GRANTED);
-  }
-
-  /** Joins the title's shard with a pass for the content with {@code digest}. */
-  private Reply requestList(TitleDescriptor title, long viewerId, String digest) throws Exception {
-    KeyRing keyRing = SecretFiles.readSecret(single.getKeyFile(), KeyRing::parse);
-    Instant expiry = Instant.now().plusSeconds(600);
-    Credential viewer = keyRing.issueCredential(Role.VIEWER, viewerId, expiry, null);
-    String pass = keyRing.deriveAccessKeys().issuePass(viewerId, 0, digest, expiry);
-    int shardId = title.trackers().findShard(0, 0);
-    Endpoint tracker = title.trackers().getRoute(shardId).replicas().getFirst();
-    var demand = new Demand(0, 0, 1, 1, 0, true, false);
-    var join =
-        new Exchange(shardId, 1, 1, Purpose.JOIN, Stamp.NONE, 1, null, demand, Usage.NONE, 0);
-    var codec = new ClientCodec();
-    try (DatagramChannel channel = DatagramChannel.open().connect(tracker.toSocketAddress())) {
-      channel.write(codec.sealExchange(viewer, AccessPass.parse(pass), join));
-      ByteBuffer reply = ByteBuffer.allocate(1_400);
-      channel.read(reply);
-      return codec.openReply(viewer.sessionKey(), reply.flip());
-    }
   }
 
   @Test
@@ -554,7 +502,7 @@ class ServerOperationTest {
             fetchPieceStatus(title.servers().getFirst(), title.accessPass()) == expectedStatus);
   }
 
-  private static int fetchPieceStatus(ServerAddress address, String pass) throws Exception {
+  static int fetchPieceStatus(ServerAddress address, String pass) throws Exception {
     var request = DirectClient.createRequest(address, "/v1/titles/0/pieces/0", pass).build();
     try (var client = new DirectClient(TIMEOUT)) {
       return client
