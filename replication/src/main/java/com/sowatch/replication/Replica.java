@@ -69,4 +69,14 @@ public interface Replica {
    * one of {@code memberIds}, and only when the omitted members are permanently down.
    */
   CompletableFuture<Void> forceRecovery(Set<Integer> memberIds);
+
+  /**
+   * Lets a restarted replica that is its group's only member lead, once all of {@code hostIds} have
+   * answered and none has a later log. Without this call or {@link #forceRecovery} it waits, unless
+   * the group was created with one member.
+   *
+   * @param hostIds includes every node that has a replica, as read from a quorum after this
+   *     replica's start
+   */
+  void confirmHosts(Set<Integer> hostIds);
 }

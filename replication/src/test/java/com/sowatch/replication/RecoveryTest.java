@@ -138,13 +138,35 @@ class RecoveryTest extends ClusterFixture {
   }
 
   @Test
-  void soleSurvivorRestartsWithoutOperator() throws Exception {
+  void restartedSoleSurvivorLeadsOnlyAfterAnotherForcedRecovery() throws Exception {
     recoverFromNode2();
     cluster.stopNodes(2);
-
     cluster.startNodes(2);
+    cluster.waitUntil(
+        "node 2 names the command",
+        () -> cluster.getStatus(2).detail().contains("`sowatch node recover --accept-data-loss`"));
+    cluster.assertNoLeaderIsElected();
+
+    cluster.getNode(2).replica().forceRecovery(Set.of(2)).join();
 
     cluster.commitEntries(1);
+    cluster.waitForConvergence(2);
+  }
+
+  @Test
+  void soleMemberWaitsForEveryConfirmedHost() throws Exception {
+    recoverFromNode2();
+    cluster.stopNodes(2);
+    cluster.startNodes(2);
+
+    cluster.getNode(2).replica().confirmHosts(Set.of(2, 4));
+
+    cluster.waitUntil(
+        "node 2 waits for node 4",
+        () -> cluster.getStatus(2).detail().contains("waiting for members [4]"));
+    cluster.startNode(4, Set.of(), new RecordingStateMachine());
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(2);
   }
 
   @Test
@@ -162,7 +184,6 @@ class RecoveryTest extends ClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("K3")
   void oldDiskOfSoleSurvivorDoesNotLeadWhileCutOff() throws Exception {
     restoreDiskOfSoleSurvivor();
     cluster.blockTraffic(2, 4);
@@ -382,6 +403,35 @@ class RecoveryTest extends ClusterFixture {
       cluster.unblockTraffic();
       cluster.waitUntil(
           "the replaced replica awaits its restart", replaced.replica()::isQuarantined);
+    }
+  }
+
+  @Test
+  void voterThatWasFencedDuringAReplacementRefusesTheReplacedReplica(@TempDir Path newDirectory)
+      throws Exception {
+    commitAndBackUpNode2();
+    cluster.moveLeadership(1);
+    cluster.blockTraffic(2, 1);
+    cluster.blockTraffic(2, 3);
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(1, 3), WAIT_TIMEOUT));
+    TestCluster.Node replaced = cluster.getNode(3);
+    TestCluster.Node replacement =
+        cluster.startNode(3, TestCluster.FOUNDER_IDS, new RecordingStateMachine(), newDirectory);
+    try (var _ = replaced.host()) {
+      cluster.routeToNode(replacement);
+      cluster.waitForConvergence(3);
+      cluster.waitUntil("node 3 recovers", () -> cluster.getStatus(3).role() != Role.RECOVERING);
+      cluster.unblockTraffic();
+      cluster.runOnLeader(leader -> leader.changeMembers(Set.of(1, 2, 3), WAIT_TIMEOUT));
+      cluster.moveLeadership(2);
+      cluster.stopNodes(3);
+      cluster.blockTraffic(1, 2);
+      cluster.blockTraffic(1, 3);
+      cluster.routeToNode(replaced);
+
+      TestCluster.Node leader = cluster.getNode(2);
+      assertThat(TestCluster.proposeValue(leader, leader.state().getLeaderTerm(), 100).join())
+          .isFalse();
     }
   }
 

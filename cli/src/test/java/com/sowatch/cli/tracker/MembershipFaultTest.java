@@ -90,6 +90,46 @@ class MembershipFaultTest {
         .until(() -> maps.getActiveVersion().version() > lostVersion);
   }
 
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void restartedSoleSurvivorNamesTheCommandThatStartsIt() throws Exception {
+    var maps = new MapClient(cluster.getAdminClient());
+    long version = MapWriteTest.pushMaps(maps, 50, false);
+    cluster.waitForStatus(s -> s.nodes().stream().allMatch(n -> n.mapVersion() == version));
+    cluster.getTracker(1).kill();
+    cluster.getTracker(2).kill();
+    var runner = CommandRunner.forCluster(cluster);
+    runner.runCommand("node", "recover", 1, 2, "--accept-data-loss");
+    await().atMost(Duration.ofSeconds(30)).until(() -> maps.getActiveVersion().version() > version);
+    LocalTracker survivor = cluster.getTracker(3);
+    cluster.waitUntilReady();
+    survivor.stop();
+    survivor.saveDisk();
+    survivor.start();
+
+    recoverSoleSurvivor(runner);
+    long lostVersion = MapWriteTest.pushMaps(maps, 60, false);
+    survivor.kill();
+    survivor.restoreDisk();
+    survivor.start();
+    recoverSoleSurvivor(runner);
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> maps.getActiveVersion().version() > lostVersion);
+  }
+
+  private void recoverSoleSurvivor(CommandRunner runner) throws Exception {
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(() ->
+            assertThat(runner.tryCommand("status").output())
+                .contains("run `sowatch node recover --accept-data-loss`"));
+    assertThat(runner.runCommand("node", "recover", "--accept-data-loss"))
+        .contains("[shard-0, control]");
+    cluster.waitUntilReady();
+  }
+
   /** The survivor's saved disk stands for a leader that was cut off while the others went on. */
   @Test
   @Execution(ExecutionMode.CONCURRENT)

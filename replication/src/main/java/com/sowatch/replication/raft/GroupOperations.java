@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.StateMachine;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -52,12 +53,18 @@ final class GroupOperations {
       throw new ReplicationException(
           "members " + memberIds + " would have no quorum: " + survey.failures().values());
     }
+    List<String> failures = members.shareIncarnations(survey.states().keySet());
+    if (!failures.isEmpty()) {
+      throw new ReplicationException("cannot share the known incarnations: " + failures);
+    }
     Status status;
     int attemptCount = 0;
     do {
       status = changePeers(memberIds, deadlineNanos);
     } while (status.getRaftError() == RaftError.ECATCHUP && ++attemptCount < MAX_CATCH_UP_ATTEMPTS);
     checkStatus(status);
+    // For the replicas that have started meanwhile. The change stands if this fails.
+    var _ = members.shareIncarnations(survey.states().keySet());
   }
 
   void transferLeadership(int nodeId, StateMachine stateMachine) throws InterruptedException {

@@ -4,11 +4,11 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SequencedMap;
+import java.util.TreeMap;
 
 /**
  * Keeps two running replicas with one node id from both counting toward quorums, as when a frozen
@@ -16,10 +16,9 @@ import java.util.SequencedMap;
  * supersedes the node's others on every member. Thread-safe.
  */
 final class IncarnationGuard {
-  /** Not a field of any JRaft message, so earlier releases ignore it. */
+  /** Not a field of any JRaft message. */
   private static final int FIELD_NUMBER = 1_000;
 
-  private static final int MAX_INCARNATIONS_PER_NODE = 64;
   private static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES + 1;
 
   /** Incarnations that are this close are from one process. */
@@ -28,8 +27,11 @@ final class IncarnationGuard {
   private final long ownIncarnation;
   private final UnknownFieldSet ownField;
 
-  /** By node id and incarnation, whether that is superseded. */
-  private final Map<Integer, SequencedMap<Long, Boolean>> incarnations = new HashMap<>();
+  /**
+   * By node id and incarnation, whether that is superseded. No entry is ever evicted, because a
+   * frozen host can resume after any number of restarts of its replacement.
+   */
+  private final Map<Integer, NavigableMap<Long, Boolean>> incarnations = new HashMap<>();
 
   private Runnable listener = () -> {};
 
@@ -43,7 +45,7 @@ final class IncarnationGuard {
             .build();
   }
 
-  /** Returns the sender's incarnation, which an earlier release omits. */
+  /** Returns the sender's incarnation, which the chunks of a snapshot lack. */
   static Optional<Long> findIncarnation(Message message) {
     List<Long> values = message.getUnknownFields().getField(FIELD_NUMBER).getFixed64List();
     return values.stream().findFirst();
@@ -90,19 +92,20 @@ final class IncarnationGuard {
   }
 
   private synchronized boolean mergeEntry(int nodeId, long incarnation, boolean isSuperseded) {
-    SequencedMap<Long, Boolean> entries = getEntries(nodeId);
+    NavigableMap<Long, Boolean> entries = getEntries(nodeId);
     Boolean previous = entries.get(incarnation);
     if (previous == null) {
-      // One entry for each process, so that restarts of a replica evict no other process.
-      if (entries.keySet().stream().anyMatch(other -> isEarlierStart(incarnation, other))) {
+      // One entry for each process, however often it restarts its replica.
+      Long next = entries.higherKey(incarnation);
+      if (next != null && isEarlierStart(incarnation, next)) {
         return true;
       }
-      entries.keySet().removeIf(other -> isEarlierStart(other, incarnation));
+      Long preceding = entries.lowerKey(incarnation);
+      if (preceding != null && isEarlierStart(preceding, incarnation)) {
+        entries.remove(preceding);
+      }
     }
     boolean result = entries.merge(incarnation, isSuperseded, Boolean::logicalOr);
-    if (entries.size() > MAX_INCARNATIONS_PER_NODE) {
-      entries.pollFirstEntry();
-    }
     if (previous == null || previous != result) {
       listener.run();
     }
@@ -113,7 +116,7 @@ final class IncarnationGuard {
     return other - incarnation > 0 && other - incarnation < MAX_PROCESS_START_COUNT;
   }
 
-  private SequencedMap<Long, Boolean> getEntries(int nodeId) {
-    return incarnations.computeIfAbsent(nodeId, _ -> new LinkedHashMap<>());
+  private NavigableMap<Long, Boolean> getEntries(int nodeId) {
+    return incarnations.computeIfAbsent(nodeId, _ -> new TreeMap<>());
   }
 }

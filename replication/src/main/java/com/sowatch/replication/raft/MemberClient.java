@@ -20,6 +20,7 @@ import java.util.function.IntFunction;
 final class MemberClient {
   static final String QUERY_STATE = "query-state";
   static final String SURVEY = "survey";
+  static final String SHARE_INCARNATIONS = "share-incarnations";
   static final String END_INCARNATION = "end-incarnation";
   static final String FORCE_MEMBERS = "force-members";
   static final String PREPARE_TO_LEAD = "prepare-to-lead";
@@ -46,15 +47,11 @@ final class MemberClient {
   record ForceRequest(String groupId, Set<Integer> memberIds) {
     static ForceRequest decode(byte[] bytes) {
       ByteBuffer buffer = ByteBuffer.wrap(bytes);
-      byte[] name = new byte[buffer.get()];
-      buffer.get(name);
-      return new ForceRequest(new String(name, UTF_8), MemberState.readNodeIds(buffer));
+      return new ForceRequest(readGroupId(buffer), MemberState.readNodeIds(buffer));
     }
 
     byte[] encode() {
-      byte[] name = groupId.getBytes(UTF_8);
-      ByteBuffer buffer = ByteBuffer.allocate(1 + name.length + memberIds.size() * Integer.BYTES);
-      buffer.put((byte) name.length).put(name);
+      ByteBuffer buffer = startRequest(groupId, memberIds.size() * Integer.BYTES);
       memberIds.forEach(buffer::putInt);
       return buffer.array();
     }
@@ -70,6 +67,18 @@ final class MemberClient {
     byte[] encode() {
       byte[] name = groupId.getBytes(UTF_8);
       return ByteBuffer.allocate(Long.BYTES + name.length).putLong(incarnation).put(name).array();
+    }
+  }
+
+  /** Encoded as the group id's length (1 byte), the group id and the guard's entries. */
+  record ShareRequest(String groupId, ByteBuffer entries) {
+    static ShareRequest decode(byte[] bytes) {
+      ByteBuffer buffer = ByteBuffer.wrap(bytes);
+      return new ShareRequest(readGroupId(buffer), buffer);
+    }
+
+    byte[] encode() {
+      return startRequest(groupId, entries.remaining()).put(entries).array();
     }
   }
 
@@ -114,12 +123,30 @@ final class MemberClient {
                   ByteBuffer buffer = ByteBuffer.wrap(bytes);
                   incarnations.mergeEntries(buffer);
                   return MemberState.decode(buffer);
-                })
-                .exceptionallyCompose(failure ->
-                    Transport.describeFailure(failure)
-                            .endsWith(Transport.NO_HANDLER_PREFIX + SURVEY)
-                        ? queryState(nodeId) // It runs an earlier release.
-                        : CompletableFuture.failedFuture(failure)));
+                }));
+  }
+
+  /**
+   * Sends the known incarnations to each of {@code nodeIds}, and returns the failures. A node that
+   * was not a voter has missed the surveys of that time.
+   */
+  List<String> shareIncarnations(Set<Integer> nodeIds) {
+    byte[] request =
+        new ShareRequest(groupId, ByteBuffer.wrap(incarnations.encodeEntries())).encode();
+    List<CompletableFuture<String>> failures =
+        nodeIds.stream()
+            .map(nodeId ->
+                transport
+                    .sendRequest(nodeId, Lane.CONTROL, SHARE_INCARNATIONS, request, QUERY_TIMEOUT)
+                    .thenApply(_ -> "")
+                    .exceptionally(Transport::describeFailure))
+            .toList();
+    return failures.stream()
+        .map(CompletableFuture::join)
+        .filter(failure -> !failure.isEmpty())
+        // Release dc6fd203 has no such request, and must be able to vote during its upgrade.
+        .filter(failure -> !failure.endsWith(Transport.NO_HANDLER_PREFIX + SHARE_INCARNATIONS))
+        .toList();
   }
 
   private CompletableFuture<MemberState> queryState(int nodeId) {
@@ -166,5 +193,16 @@ final class MemberClient {
   void forceMembers(int nodeId, Set<Integer> memberIds) {
     byte[] request = new ForceRequest(groupId, memberIds).encode();
     transport.sendRequest(nodeId, Lane.CONTROL, FORCE_MEMBERS, request, FORCE_TIMEOUT).join();
+  }
+
+  private static ByteBuffer startRequest(String groupId, int bodyBytes) {
+    byte[] name = groupId.getBytes(UTF_8);
+    return ByteBuffer.allocate(1 + name.length + bodyBytes).put((byte) name.length).put(name);
+  }
+
+  private static String readGroupId(ByteBuffer buffer) {
+    byte[] name = new byte[buffer.get()];
+    buffer.get(name);
+    return new String(name, UTF_8);
   }
 }

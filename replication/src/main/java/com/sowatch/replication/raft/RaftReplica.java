@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /** Assembles the parts of one replica and owns their life cycle. */
 public final class RaftReplica implements Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
-  private static final int SOLE_SURVIVOR_TIMEOUT_COUNT = 10;
+
   private static final int INCARNATION_RETRY_SECONDS = 2;
 
   private final String groupId;
@@ -222,6 +222,11 @@ public final class RaftReplica implements Replica {
     return runOperation(() -> operations.forceRecovery(survivorIds));
   }
 
+  @Override
+  public void confirmHosts(Set<Integer> hostIds) {
+    recovery.confirmHosts(hostIds);
+  }
+
   /** Blocks while the state machine prepares. */
   synchronized void updateStandby(boolean isTransferTarget) {
     boolean isStandby = isTransferTarget || preVotes.isSuccessor();
@@ -354,12 +359,15 @@ public final class RaftReplica implements Replica {
       GroupOperations.checkStatus(getNode().resetPeers(detour));
     }
     GroupOperations.checkStatus(getNode().resetPeers(Peers.toConfiguration(memberIds)));
+    recovery.confirmHosts(memberIds);
   }
 
   private void runTimers() {
     BooleanSupplier isRunning = () -> !isStopped && quarantine.getReason() == null;
     try {
-      delaySurvey();
+      if (isSoleSurvivor()) {
+        node.suspendElections(); // Each refused election would raise the term.
+      }
       recovery.runUntilRecovered(isRunning);
       if (isSoleSurvivor()) {
         node.expireLeader(getTerm());
@@ -371,16 +379,7 @@ public final class RaftReplica implements Replica {
     }
   }
 
-  private void delaySurvey() throws InterruptedException {
-    Duration timeout = host.settings().electionTimeout();
-    if (isSoleSurvivor()) {
-      // The disk may be an old copy. Members that were added since then need time to call.
-      node.suspendElections();
-      Thread.sleep(timeout.multipliedBy(SOLE_SURVIVOR_TIMEOUT_COUNT));
-    }
-  }
-
-  /** Returns whether a forced recovery has left this replica as the only member. */
+  /** Returns whether this replica is the only member of a group that may have had others. */
   private boolean isSoleSurvivor() {
     return initialMemberIds.size() != 1
         && Peers.toNodeIds(node.getConfiguration().listPeers())

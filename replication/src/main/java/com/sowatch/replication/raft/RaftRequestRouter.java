@@ -49,6 +49,7 @@ public final class RaftRequestRouter {
     router.registerMethod(RaftMethod.GET_FILE, router::handleGetFile);
     host.transport().registerHandler(MemberClient.QUERY_STATE, router::handleQueryState);
     host.transport().registerHandler(MemberClient.SURVEY, router::handleSurvey);
+    host.transport().registerHandler(MemberClient.SHARE_INCARNATIONS, router::handleShare);
     host.transport().registerHandler(MemberClient.END_INCARNATION, router::handleEndIncarnation);
     host.transport().registerHandler(MemberClient.FORCE_MEMBERS, router::handleForceMembers);
     host.transport().registerHandler(MemberClient.PREPARE_TO_LEAD, router::handlePrepareToLead);
@@ -153,6 +154,15 @@ public final class RaftRequestRouter {
     return runBlocking(() ->
         completedFuture(
             ArrayUtils.addAll(incarnations.encodeEntries(), replica.readMemberState().encode())));
+  }
+
+  private CompletableFuture<byte[]> handleShare(int senderId, byte[] bytes) {
+    var request = MemberClient.ShareRequest.decode(bytes);
+    findReplica(request.groupId(), senderId)
+        .getMembers()
+        .getIncarnations()
+        .mergeEntries(request.entries());
+    return completedFuture(new byte[0]);
   }
 
   private CompletableFuture<byte[]> handleEndIncarnation(int senderId, byte[] bytes) {

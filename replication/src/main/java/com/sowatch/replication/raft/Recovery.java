@@ -7,6 +7,7 @@ import com.sowatch.replication.transport.FoundingGuard;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,9 @@ final class Recovery {
   private Set<Integer> knownMemberIds;
   private volatile String detail = "starting";
 
+  /** Includes every node that has a replica; null until someone vouches for that. */
+  private volatile @Nullable Set<Integer> confirmedHostIds;
+
   Recovery(
       int selfId,
       JraftNode node,
@@ -33,6 +37,13 @@ final class Recovery {
     this.gate = gate;
     this.members = members;
     this.knownMemberIds = initialMemberIds;
+    // Such a group never changes its members.
+    confirmedHostIds = initialMemberIds.size() == 1 ? initialMemberIds : null;
+  }
+
+  /** See {@link com.sowatch.replication.Replica#confirmHosts}. */
+  void confirmHosts(Set<Integer> hostIds) {
+    confirmedHostIds = Set.copyOf(hostIds);
   }
 
   /** Says what the replica is waiting for. */
@@ -55,7 +66,9 @@ final class Recovery {
   }
 
   private void surveyMembers() {
+    Set<Integer> hostIds = confirmedHostIds;
     Set<Integer> nodeIds = gate.drainContacts();
+    nodeIds.addAll(hostIds == null ? Set.of() : hostIds);
     nodeIds.addAll(knownMemberIds);
     nodeIds.add(selfId);
     MemberClient.Survey survey = members.surveyNodes(nodeIds);
@@ -70,7 +83,7 @@ final class Recovery {
             survey.states().put(nodeId, new MemberState(0, new LogId(0, 0), false, Set.of()));
           }
         });
-    switch (RecoveryRule.evaluateStates(selfId, survey.states())) {
+    switch (RecoveryRule.evaluateStates(selfId, survey.states(), hostIds)) {
       case Bounds bounds -> {
         knownMemberIds = survey.states().keySet();
         adoptBounds(bounds);

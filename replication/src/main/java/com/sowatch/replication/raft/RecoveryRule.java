@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a restarted replica may have forgotten, from states that the other replicas reported
@@ -27,8 +28,13 @@ final class RecoveryRule {
 
   private RecoveryRule() {}
 
-  /** Evaluates {@code states}, which must include that of {@code selfId}. */
-  static Verdict evaluateStates(int selfId, Map<Integer, MemberState> states) {
+  /**
+   * Evaluates {@code states}, which must include that of {@code selfId}.
+   *
+   * @param hostIds includes every node that has a replica; null if that is unknown
+   */
+  static Verdict evaluateStates(
+      int selfId, Map<Integer, MemberState> states, @Nullable Set<Integer> hostIds) {
     // Ties go to the replica's own state. Only the best log is sure to name the current members.
     MemberState best =
         states.entrySet().stream()
@@ -42,8 +48,16 @@ final class RecoveryRule {
     if (memberIds.isEmpty()) {
       return new Waiting("has no data, and no node with data has made contact", memberIds);
     }
+    // An only member has nobody to survey, and its disk may predate members that it cannot reach.
+    Set<Integer> requiredIds = memberIds.equals(Set.of(selfId)) ? hostIds : memberIds;
+    if (requiredIds == null) {
+      return new Waiting(
+          "is the only member, and its disk may be an old copy; unless other trackers now hold the"
+              + " group, run `sowatch node recover --accept-data-loss`",
+          memberIds);
+    }
     List<Integer> missingIds =
-        memberIds.stream().filter(id -> !states.containsKey(id)).sorted().toList();
+        requiredIds.stream().filter(id -> !states.containsKey(id)).sorted().toList();
     // A node that is being added needs only a majority, or a dead member could not be replaced.
     // Any majority shares a node with the quorum that would have made it a member earlier.
     int maxMissingCount = memberIds.contains(selfId) ? 0 : (memberIds.size() - 1) / 2;

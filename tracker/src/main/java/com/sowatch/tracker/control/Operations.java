@@ -129,7 +129,8 @@ public final class Operations {
     control
         .getStore()
         .runTransaction(draft -> {
-          if (mayLoseMapVersion(view.layout(), lostIds)) {
+          // A survivor's disk may be an old copy, even if no node is lost.
+          if (controlSurvivorIds != null || mayLoseMapVersion(view.layout(), lostIds)) {
             draft.putValue(ControlMapCluster.RENUMBERING_KEY, "");
           }
           return control
