@@ -87,6 +87,7 @@ public final class ControlPlane implements AutoCloseable {
             new RepeatingTask("controller", STEP_INTERVAL, controller::runStep),
             new RepeatingTask("registration", Duration.ofMillis(500), this::registerNode),
             new RepeatingTask("announcer", Duration.ofMillis(500), this::announceNode),
+            new RepeatingTask("lone-founders", Duration.ofMillis(500), this::confirmLoneFounders),
             new RepeatingTask("disk-probe", DiskProbe.INTERVAL, diskProbe::writeFile),
             new RepeatingTask("link-probe", LinkProbe.INTERVAL, this::probeLinks),
             new RepeatingTask("load-sampler", Duration.ofSeconds(1), reporter::sampleShards));
@@ -271,6 +272,12 @@ public final class ControlPlane implements AutoCloseable {
             this::findLeaderId);
   }
 
+  private void confirmLoneFounders() throws InterruptedException {
+    if (layout.hasValue()) {
+      replicas.confirmLoneFounders(store);
+    }
+  }
+
   private void probeLinks() throws InterruptedException {
     if (layout.hasValue()) {
       linkProbe.probeNodes(
@@ -290,6 +297,14 @@ public final class ControlPlane implements AutoCloseable {
       return;
     }
     Layout current = layout.getValue();
+    if (!current.canGrow() && !current.nodes().containsKey(getNodeId())) {
+      // Its founder leads from its own disk alone, so an old copy would fork the members' history.
+      String problem =
+          "the cluster was founded with one tracker and cannot grow; restore its backup to a new"
+              + " cluster of three";
+      reporter.nodeIdProblem = problem;
+      throw new IOException(problem);
+    }
     duplicates.checkNodeId(current);
     reporter.nodeIdProblem = duplicates.findProblem();
     if (!duplicates.ownsNodeId(current)) {

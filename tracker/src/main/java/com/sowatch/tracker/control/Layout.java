@@ -90,6 +90,16 @@ public record Layout(
     return groups.subList(0, groups.size() - 1);
   }
 
+  /** Returns false for a cluster that was founded with one tracker, whose groups never move. */
+  boolean canGrow() {
+    return getGroup(CONTROL_GROUP_ID).founderIds().size() > 1;
+  }
+
+  /** Returns whether a release before dc6fd203 has added {@code group} with one replica. */
+  boolean hasLoneFounder(Placement group) {
+    return canGrow() && group.founderIds().size() == 1;
+  }
+
   /** Returns whether a configured shard count is one that the cluster has, or has grown from. */
   public boolean acceptsShardCount(int shardCount) {
     return shardCount <= getShards().size() && shardCount >= getShards().size() - addedShardCount;

@@ -19,7 +19,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,11 +53,10 @@ final class LocalReplicas {
    * A command applies only to the state for which it was planned, since a pause can delay it.
    *
    * @param nodeIds the new members, or the new leader
-   * @param placement the group in the sender's layout; null from an earlier release
-   * @param term the term that the receiver had reported; null from an earlier release
+   * @param placement the group in the sender's layout
+   * @param term the term that the receiver had reported
    */
-  record GroupCommand(
-      String groupId, List<Integer> nodeIds, @Nullable Placement placement, @Nullable Long term) {
+  record GroupCommand(String groupId, List<Integer> nodeIds, Placement placement, long term) {
     static GroupCommand create(
         ClusterView view, int receiverId, Placement group, List<Integer> nodeIds) {
       ReplicaStatus replica = view.findReplica(receiverId, group);
@@ -67,9 +65,7 @@ final class LocalReplicas {
     }
 
     boolean isCurrent(Layout layout, long currentTerm) {
-      return placement == null
-          || term == null
-          || (term == currentTerm && layout.groups().contains(placement));
+      return term == currentTerm && layout.groups().contains(placement);
     }
   }
 
@@ -110,7 +106,7 @@ final class LocalReplicas {
       boolean isHost = group.getHostIds().contains(nodeId);
       try {
         if (isHost && !replicas.containsKey(group.groupId())) {
-          startReplica(group, index);
+          startReplica(layout, index);
         } else if (!isHost && replicas.remove(group.groupId()) != null) {
           removeReplica(group, index);
         }
@@ -155,9 +151,31 @@ final class LocalReplicas {
     return replica == null ? Replica.NO_LEADER : replica.getLeaderId();
   }
 
-  private void startReplica(Placement group, int index) {
+  /**
+   * Starts the shards that have had this node as their only replica since their creation. Nobody
+   * has forced them, so they need no operator: the control group knows of any later replica.
+   */
+  void confirmLoneFounders(ControlStore store) throws InterruptedException {
+    Layout layout = layoutSetting.getValue();
+    for (Placement group : layout.getShards()) {
+      Replica replica = replicas.get(group.groupId());
+      if (replica != null
+          && layout.hasLoneFounder(group)
+          && replica.getStatus().role() == ReplicaStatus.Role.RECOVERING) {
+        store.confirmCopy();
+        replica.confirmHosts(
+            Set.copyOf(layoutSetting.getValue().getGroup(group.groupId()).getHostIds()));
+      }
+    }
+  }
+
+  private void startReplica(Layout layout, int index) {
+    Placement group = layout.groups().get(index);
+    // As a founder, a lone one could gain no members, and would lead with an old or empty disk.
     Set<Integer> founderIds =
-        group.founderIds().contains(nodeId) ? Set.copyOf(group.founderIds()) : Set.of();
+        group.founderIds().contains(nodeId) && !layout.hasLoneFounder(group)
+            ? Set.copyOf(group.founderIds())
+            : Set.of();
     replicas.put(
         group.groupId(),
         group.isControlGroup()

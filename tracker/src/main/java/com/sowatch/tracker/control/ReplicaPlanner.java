@@ -92,7 +92,7 @@ final class ReplicaPlanner {
   /** Returns the groups with a leader and no change in progress. */
   private List<Placement> listMovableGroups() {
     return layout.groups().stream()
-        .filter(group -> !group.isChanging() && group.founderIds().size() > 1)
+        .filter(group -> !group.isChanging() && layout.canGrow())
         .filter(group -> view.findLeader(group) != null)
         .toList();
   }
