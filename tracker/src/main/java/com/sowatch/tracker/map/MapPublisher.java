@@ -27,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class MapPublisher {
   static final String HEAD_KEY = "maps/head";
 
+  /**
+   * The first version that was published under today's rules for combining feeds. Combined costs
+   * are computed on load, so a change of {@link MapSources#computeEffectiveMaps} needs a new key.
+   */
+  private static final String COST_RULES_KEY = "maps/cost-rules/2";
+
   private static final String SEND_FAILURE_KEY = "maps/send-failure";
 
   /** For each version that skipped numbers, the version before it. */
@@ -116,6 +122,33 @@ final class MapPublisher {
       }
     }
     return version;
+  }
+
+  /** Returns whether another release may have served {@code version} with other costs. */
+  boolean hasAmbiguousCosts(MapVersion version) throws IOException {
+    if (version.sources().getFeeds().isEmpty()) {
+      return false;
+    }
+    String first = cluster.readLocalValues(COST_RULES_KEY).get(COST_RULES_KEY);
+    first = first == null ? cluster.readLatestValue(COST_RULES_KEY) : first;
+    return first == null || version.getVersion() < Long.parseLong(first);
+  }
+
+  /** Publishes the same sources under a new number and tag, once, if their costs are ambiguous. */
+  void republishAmbiguousCosts() throws IOException, InterruptedException {
+    if (!hasAmbiguousCosts(replica.getActive())
+        || cluster.readLatestValue(COST_RULES_KEY) != null) {
+      return;
+    }
+    publishVersion(
+        random.nextLong(),
+        "costs recomputed after an upgrade",
+        MapVersion::sources,
+        (table, _) -> {
+          if (table.getValue(COST_RULES_KEY) != null) {
+            throw new HttpError(409, "another tracker has published the recomputed costs");
+          }
+        });
   }
 
   /** Returns the version that the request {@code requestId} has already published, if any. */
@@ -236,6 +269,9 @@ final class MapPublisher {
             }
             hook.prepareCommit(table, info);
             table.putValue(HEAD_KEY, info.formatTag());
+            if (table.getValue(COST_RULES_KEY) == null) {
+              table.putValue(COST_RULES_KEY, Long.toString(info.version()));
+            }
             long previousVersion = VersionInfo.parseVersion(head);
             if (previousVersion + 1 < info.version()) {
               table.putValue(PREDECESSOR_PREFIX + info.version(), Long.toString(previousVersion));

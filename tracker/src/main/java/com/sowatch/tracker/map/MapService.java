@@ -62,8 +62,8 @@ public final class MapService implements AutoCloseable {
     store = new MapStore(directory);
     replica = new MapReplica(store, listener);
     receiver = new CandidateReceiver(store, replica);
-    synchronizer = new MapSynchronizer(replica, receiver, cluster, peerClient);
     publisher = new MapPublisher(store, replica, cluster, peerClient, executor);
+    synchronizer = new MapSynchronizer(replica, receiver, cluster, peerClient, publisher);
     subscriptions = new Subscriptions(cluster);
     pins =
         new PinnedVersions(() -> replica.getActive().sources(), Runtime.getRuntime().maxMemory());
@@ -84,6 +84,7 @@ public final class MapService implements AutoCloseable {
     repeatTask("repair", 2_000, () -> synchronizer.repairHistory(store));
     repeatTask("subscriptions", 200, this::updateFollowers);
     repeatTask("renumbering", 200, this::renumberAfterRecovery);
+    repeatTask("cost-rules", 200, publisher::republishAmbiguousCosts);
     repeatTask("compaction", 2_000, () -> store.compactHistory(replica.getActive()));
   }
 

@@ -28,6 +28,7 @@ final class MapSynchronizer {
   private final CandidateReceiver receiver;
   private final MapCluster cluster;
   private final ReplicaClient peerClient;
+  private final MapPublisher publisher;
   private volatile boolean hasCaughtUp;
   private long lastProbeNs = System.nanoTime() - PROBE_INTERVAL_NS;
   private volatile String lastFailure = "";
@@ -41,7 +42,9 @@ final class MapSynchronizer {
       MapReplica replica,
       CandidateReceiver receiver,
       MapCluster cluster,
-      ReplicaClient peerClient) {
+      ReplicaClient peerClient,
+      MapPublisher publisher) {
+    this.publisher = publisher;
     this.peerClient = peerClient;
     this.replica = replica;
     this.receiver = receiver;
@@ -57,7 +60,9 @@ final class MapSynchronizer {
         replica.awaitHead(
             hasCaughtUp ? readLocalHead() : cluster.readLatestValue(MapPublisher.HEAD_KEY));
     hasCaughtUp = true;
-    return version;
+return publisher.hasAmbiguousCosts(version)
+        ? replica.awaitRequiredVersion(version.getVersion() + 1)
+        : version;
   }
 
   private @Nullable String readLocalHead() {

@@ -2,12 +2,12 @@ package com.sowatch.tracker.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,16 +32,20 @@ class ReleasedFeedTest {
           AHAAAAAAAAAAAgAAAAAAAAACAAAAAD+AAABBqAAAAAAAAAAAAAEAAAABAAAAAEEwAAAAAAAAAADrW2RH
           """);
 
+  @TempDir Path directory;
   private MapVersion version;
 
   @BeforeEach
-  void loadVersion(@TempDir Path directory) throws IOException {
-    for (int index = 0; index < DELTAS.size(); index++) {
-      Files.write(
-          directory.resolve((index + 1) + ".delta"),
-          Base64.getMimeDecoder().decode(DELTAS.get(index)));
+  void loadVersion() throws IOException {
+    for (String nodeName : List.of("node0", "node1", "node2")) {
+      Path nodeDirectory = Files.createDirectory(directory.resolve(nodeName));
+      for (int index = 0; index < DELTAS.size(); index++) {
+        Files.write(
+            nodeDirectory.resolve((index + 1) + ".delta"),
+            Base64.getMimeDecoder().decode(DELTAS.get(index)));
+      }
     }
-    version = new MapStore(directory).recoverLatestVersion();
+    version = new MapStore(directory.resolve("node0")).recoverLatestVersion();
   }
 
   @Test
@@ -49,9 +53,23 @@ class ReleasedFeedTest {
     assertThat(version.sources().getSource("isp").maps().costs().getCost(0, 1)).isEqualTo(11);
   }
 
+  /** That release served the combined cost 10 under the stored tag. */
   @Test
-  @ExpectedFailure("splits-3")
-  void versionKeepsItsCombinedCosts() {
-    assertThat(version.topology().getCost(0, 1)).isEqualTo(10);
+  void changedCostsAreServedOnlyUnderOneNewVersion() throws Exception {
+    float cost = version.topology().getCost(0, 1);
+    String oldTag = version.info().formatTag();
+    assertThat(cost).isNotEqualTo(10);
+
+    try (var cluster = new TestCluster(directory, 3, Map.of(MapPublisher.HEAD_KEY, oldTag))) {
+      for (TestCluster.Node node : cluster.nodes) {
+        assertThat(node.admin.getJson("/alto/cost-map", Map.class).toString())
+            .contains("tag=3-")
+            .doesNotContain(oldTag);
+        node.stopNode();
+        node.startNode();
+      }
+
+      cluster.assertConverges(3, cost);
+    }
   }
 }

@@ -50,6 +50,11 @@ final class TestCluster implements AutoCloseable {
   volatile Callable<?> afterCommit;
 
   TestCluster(Path directory, int nodeCount) throws IOException {
+    this(directory, nodeCount, Map.of());
+  }
+
+  TestCluster(Path directory, int nodeCount, Map<String, String> initialTable) throws IOException {
+    table.putAll(initialTable);
     for (int index = 0; index < nodeCount; index++) {
       nodes.add(new Node(index, directory.resolve("node" + index)));
     }
