@@ -200,6 +200,29 @@ class ShardAnswerTest {
     assertThat(viewer.requestList(Purpose.JOIN, 5).list()).isNotNull();
   }
 
+  /** The refused viewers' pieces fit no window. */
+  @ParameterizedTest
+  @ValueSource(ints = {600, 3_000})
+  void peersLastFreeWindowIsFoundRightAfterRefusals(int busyPeerCount) {
+    for (int i = 0; i <= busyPeerCount; i++) {
+      ScriptedClient peer = fixture.addPeer(i == busyPeerCount ? 4 : 0, 1, 0, 50);
+      peer.slotKilobitsPerSecond = 8_000;
+      peer.sendHeartbeat();
+      assertThat(joinWithPieceSize(i == busyPeerCount ? 5_000_000 : 6_800_000).list()).isNotNull();
+    }
+
+    for (int i = 0; i < 2; i++) {
+      assertThat(joinWithPieceSize(5_000_000).list()).isNull();
+      assertThat(joinWithPieceSize(1_000_000).list()).isNotNull();
+    }
+  }
+
+  private Reply joinWithPieceSize(int pieceBytes) {
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.cadence = new Cadence(pieceBytes, 8_000, 30_000, 100, 20, 150, 0);
+    return viewer.requestList(Purpose.JOIN, 5);
+  }
+
   @Test
   void blockedPeersHideNoOtherPeerAndReturnWithTheUndo() {
     Set<Long> blockedIds = new HashSet<>();

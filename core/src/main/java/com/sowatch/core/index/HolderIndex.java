@@ -3,8 +3,11 @@ package com.sowatch.core.index;
 import com.sowatch.core.MemberPrefetcher;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.routing.LocalityKey;
+import com.sowatch.protocol.Cadence;
+import com.sowatch.protocol.Demand;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +32,8 @@ public final class HolderIndex {
   private static final int START = 0;
   private static final int END = 1;
   private static final int LOCATION = 2;
-  private static final int STRIDE = 3;
+  private static final int WINDOW = 3;
+  private static final int STRIDE = 4;
 
   /** One range of one holder. */
   public static final class Entry {
@@ -74,6 +78,7 @@ public final class HolderIndex {
     // Bounds, never too tight. Updates widen them and searches tighten them.
     int minStart = Integer.MAX_VALUE;
     int maxEnd;
+    int maxWindow;
 
     // A leaf's ranges are packed, so that a scan touches no holder until it has a candidate.
     int size;
@@ -122,6 +127,19 @@ public final class HolderIndex {
     }
   }
 
+  /** Sets the {@link FreeWindow} by which {@link #findWindow} selects the entry. */
+  static void updateWindow(@Nullable Entry entry, int window) {
+    if (entry == null) {
+      return;
+    }
+    entry.leaf.ranges[entry.index * STRIDE + WINDOW] = window;
+    for (Node node = entry.leaf;
+        node != null && FreeWindow.mergeWindows(node.maxWindow, window) != node.maxWindow;
+        node = node.parent) {
+      node.maxWindow = FreeWindow.mergeWindows(node.maxWindow, window);
+    }
+  }
+
   /** For {@link MemberPrefetcher}: reads the entry, its leaf or its range, by {@code depth}. */
   public static int readEntry(@Nullable Entry entry, int depth) {
     if (entry == null) {
@@ -154,6 +172,55 @@ public final class HolderIndex {
     scannedCount = 0;
     hasCandidate = false;
     searchNode(root, key, firstPiece, endPiece, visitor);
+  }
+
+  /**
+   * Returns the suitable holder nearest to {@code key} that has the pieces of {@code demand}, and a
+   * free window for a piece of {@code cadence}. Holders without one do not count toward the limit.
+   */
+  public @Nullable Member findWindow(
+      long key, Demand demand, Cadence cadence, Predicate<Member> isSuitable) {
+    scannedCount = 0;
+    return findWindow(root, key, demand, cadence, isSuitable);
+  }
+
+  private @Nullable Member findWindow(
+      Node node, long key, Demand demand, Cadence cadence, Predicate<Member> isSuitable) {
+    if (!FreeWindow.mayFitPiece(node.maxWindow, cadence)
+        || node.minStart > demand.firstPiece()
+        || node.maxEnd < demand.getEndPiece()
+        || scannedCount >= SCAN_LIMIT) {
+      return null;
+    }
+    if (node.isLeaf()) {
+      return findWindowInLeaf(node, demand, cadence, isSuitable);
+    }
+    Node near = node.selectChild(key);
+    Node far = node.selectChild(~key);
+    Member holder = findWindow(near, key, demand, cadence, isSuitable);
+    holder = holder == null ? findWindow(far, key, demand, cadence, isSuitable) : holder;
+    node.maxWindow = FreeWindow.mergeWindows(near.maxWindow, far.maxWindow);
+    return holder;
+  }
+
+  private @Nullable Member findWindowInLeaf(
+      Node leaf, Demand demand, Cadence cadence, Predicate<Member> isSuitable) {
+    scannedCount++;
+    int maxWindow = 0;
+    for (int i = 0; i < leaf.size; i++) {
+      int window = leaf.ranges[i * STRIDE + WINDOW];
+      maxWindow = FreeWindow.mergeWindows(maxWindow, window);
+      if (FreeWindow.mayFitPiece(window, cadence)
+          && leaf.ranges[i * STRIDE + START] <= demand.firstPiece()
+          && leaf.ranges[i * STRIDE + END] >= demand.getEndPiece()) {
+        scannedCount++;
+        if (isSuitable.test(leaf.entries[i].holder)) {
+          return leaf.entries[i].holder;
+        }
+      }
+    }
+    leaf.maxWindow = maxWindow;
+    return null;
   }
 
   boolean isEmpty() {
@@ -255,6 +322,7 @@ public final class HolderIndex {
     node.entries[entry.index] = entry;
     node.ranges[entry.index * STRIDE + LOCATION] = location;
     updateRange(entry, start, end);
+    updateWindow(entry, entry.holder.index.freeWindow);
   }
 
   private static void splitLeaf(Node node) {

@@ -13,6 +13,9 @@ public final class IndexState {
   /** Whether those entries are in the index of claimable peers, instead of that of free ones. */
   public boolean isIndexedAsClaimable;
 
+  /** The {@link FreeWindow} of a busy peer, as its entries have it. */
+  int freeWindow;
+
   /** Whether its location or its reachability class has changed since it was indexed. */
   public boolean isIndexKeyOutdated;
 

@@ -89,6 +89,7 @@ public final class SwarmRegistry {
         || source.index.isIndexKeyOutdated) {
       removeFromIndexes(source);
     }
+    updateFreeWindow(source, isIndexed && isBusy ? FreeWindow.measureWindow(source) : 0, nowMs);
     if (isIndexed
         && source.index.indexEntries == null
         && largeRecords.tryChargeRanges(source.record.ranges.length, false, nowMs)) {
@@ -108,6 +109,19 @@ public final class SwarmRegistry {
                 .addRange(source, PieceRanges.getStart(range), PieceRanges.getEnd(range));
       }
       source.index.indexEntries = entries;
+    }
+  }
+
+  private void updateFreeWindow(Member peer, int window, long nowMs) {
+    HolderIndex.Entry[] entries = peer.index.indexEntries;
+    if (entries == null) {
+      peer.index.freeWindow = window;
+    } else if (window != peer.index.freeWindow
+        && largeRecords.tryChargeRanges(entries.length, false, nowMs)) {
+      peer.index.freeWindow = window;
+      for (HolderIndex.Entry entry : entries) {
+        HolderIndex.updateWindow(entry, window);
+      }
     }
   }
 

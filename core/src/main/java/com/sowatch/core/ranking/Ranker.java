@@ -12,8 +12,8 @@ import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.ClaimBroker;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.reachability.PairRules;
+import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Demand;
-import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Reachability;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -62,9 +62,6 @@ public final class Ranker implements HolderIndex.Visitor {
   /** Bounds the search behind one public address, which a carrier's NAT shares among many homes. */
   private static final int MAX_NEIGHBOUR_COUNT = 16;
 
-  /** Bounds the work that requests for which no source has room can cause. */
-  private static final int LONG_SEARCH_SPACING_MS = 10;
-
   private final PairRules pairRules;
   private final Locator locator;
   private final ServerIndex servers;
@@ -73,7 +70,6 @@ public final class Ranker implements HolderIndex.Visitor {
   private final List<ServerIndex.Site> exhaustedSites = new ArrayList<>();
   private final WindowPlanner windows = new WindowPlanner();
   private ShardPolicy policy = ShardPolicy.DEFAULT;
-  private long nextLongSearchMs = Member.NEVER;
 
   // The request being ranked. Fields, so that a search allocates nothing.
   private Member viewer = new Member(0, 0);
@@ -284,29 +280,27 @@ public final class Ranker implements HolderIndex.Visitor {
     return searchHolders(true, scoreLimit);
   }
 
-  /**
-   * Returns a peer that is busy for pieces of the size of its latest lease, but has the sought
-   * window. Few have, so frequent searches are short, and each starts elsewhere.
-   */
+  /** Returns a peer that is busy for the pieces of its latest lease, but has the sought window. */
   public @Nullable Member findBusyPeerWithWindow() {
-    boolean isShort = nowMs < nextLongSearchMs;
-    nextLongSearchMs = isShort ? nextLongSearchMs : nowMs + LONG_SEARCH_SPACING_MS;
-    bestPeer = null;
-    searchIndexes(
-        true,
-        Hashing.mixBits(viewer.peerId + nowMs),
-        (entry, _) -> {
-          Member peer = entry.holder;
-          if (bestPeer == null
-              && peer.hasFreeRun(1)
-              && windows.findWindow(peer) != null
-              && isEligible(peer)
-              && !peer.isKeptFrom(viewer, nowMs)) {
-            bestPeer = peer;
-          }
-          return isShort || bestPeer != null;
-        });
-    return bestPeer;
+    Cadence cadence = demand.cadence();
+    for (Reachability sourceClass : SOURCE_CLASSES) {
+      HolderIndex holders = swarm.findHolders(viewer.family, sourceClass, true);
+      if (cadence != null && holders != null && pairRules.canPair(viewerClass, sourceClass)) {
+        Member peer =
+            holders.findWindow(viewer.location.localityKey, demand, cadence, this::hasWindow);
+        if (peer != null) {
+          return peer;
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean hasWindow(Member peer) {
+    return peer.hasFreeRun(1)
+        && windows.findWindow(peer) != null
+        && isEligible(peer)
+        && !peer.isKeptFrom(viewer, nowMs);
   }
 
   private @Nullable Member searchHolders(boolean isClaimable, float scoreLimit) {

@@ -1,0 +1,45 @@
+package com.sowatch.core.index;
+
+import static com.sowatch.protocol.LeaseWindow.CELLS_PER_FRAME;
+import static com.sowatch.protocol.LeaseWindow.CELL_MS;
+
+import com.sowatch.core.member.Member;
+import com.sowatch.protocol.Cadence;
+
+/**
+ * The size of a peer's longest free window, packed in an int for {@link HolderIndex}: the kibibytes
+ * that its uplink sends in that time, and the cells. 0 is no window.
+ */
+final class FreeWindow {
+  private static final int CELL_BITS = 7;
+  private static final int CELL_MASK = (1 << CELL_BITS) - 1;
+  private static final int MAX_KIBIBYTES = Integer.MAX_VALUE >> CELL_BITS;
+
+  private FreeWindow() {}
+
+  static int measureWindow(Member peer) {
+    int cellCount = 0;
+    for (long runs = peer.findFreeCells(); runs != 0 && cellCount < CELLS_PER_FRAME; cellCount++) {
+      runs &= Long.rotateRight(runs, 1);
+    }
+    long bits = (long) cellCount * CELL_MS * peer.supply.slotKilobitsPerSecond;
+    int kibibytes = (int) Math.min(MAX_KIBIBYTES, Math.ceilDiv(bits, 8 * 1_024));
+    return kibibytes << CELL_BITS | cellCount;
+  }
+
+  /** Returns a window that fits every piece that one of the two fits. */
+  static int mergeWindows(int first, int second) {
+    return (Math.max(first, second) & ~CELL_MASK) | Math.max(first & CELL_MASK, second & CELL_MASK);
+  }
+
+  /** Returns false only if no piece of {@code cadence} can be leased in {@code window}. */
+  static boolean mayFitPiece(int window, Cadence cadence) {
+    long windowMs = (long) (window & CELL_MASK) * CELL_MS;
+    long transferMs = windowMs - cadence.setupMs() - cadence.guardMs();
+    long windowBytes = 1_024L * (window >> CELL_BITS);
+    // A transfer's time is rounded down to milliseconds.
+    return windowBytes > 0
+        && transferMs >= cadence.downlinkMs()
+        && windowBytes * (transferMs + 1) >= cadence.pieceBytes() * windowMs;
+  }
+}
