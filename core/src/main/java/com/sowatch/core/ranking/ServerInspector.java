@@ -26,14 +26,14 @@ public final class ServerInspector {
         .streamServers()
         .filter(server -> titleId == null || server.hasPiece(titleId, 0))
         .map(server ->
-            new ServerState(
+            ServerState.fromSlotTimes(
                 server.peerId,
                 server.getSender().getAddress().withPort(server.supply.port),
                 locator.getTopology().getGroupName(locator.locateMember(server)),
                 server.isListable(nowMs),
                 ranker.isExcluded(server),
-                server.supply.budget.getMaxCount(),
-                server.account.leased.getMaxCount(),
+                server.supply.budget,
+                server.account.leased,
                 server.record.titles == null ? 0 : server.record.titles.countTitles()))
         .toList();
   }

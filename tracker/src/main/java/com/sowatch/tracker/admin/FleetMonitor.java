@@ -157,7 +157,7 @@ public final class FleetMonitor implements AutoCloseable {
           serversById.put(
               id,
               describeServer(
-                  new ServerState(id, entry.address(), group, false, isDrained, 0, 0, 0)));
+                  new ServerState(id, entry.address(), group, false, isDrained, 0, 0, 0, 0, 0)));
         });
     sample.servers.forEach(server -> serversById.put(server.id(), describeServer(server)));
     List<FleetStatus.Server> servers = serversById.values().stream().sorted(SERVER_ORDER).toList();
