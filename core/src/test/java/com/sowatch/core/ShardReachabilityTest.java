@@ -23,6 +23,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardReachabilityTest {
   private static final Endpoint LOCAL = Endpoint.parse("192.168.1.5:7000");
@@ -283,6 +284,31 @@ class ShardReachabilityTest {
     peer.setOriginPort(40_002);
     fixture.advanceTime(14_000);
     assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 0))).contains(peer.peerId);
+  }
+
+  /** The second count is above the number of pairs that a source keeps. */
+  @ParameterizedTest
+  @ValueSource(ints = {13, 129})
+  void laterFailuresDisplaceNoFailedPair(int failureCount) {
+    ScriptedClient peer = addPeer(0, OPEN, 2);
+    ScriptedClient served = addViewer(0, OPEN);
+    requestAssignment(served);
+    ScriptedClient first = addViewer(0, INDEPENDENT_MAPPING);
+    assertThat(requestAssignment(first).sourceId()).isEqualTo(peer.peerId);
+    first.reportFailure(peer.peerId, FailureKind.NO_PATH, 0);
+    for (int i = 1; i < failureCount; i++) {
+      served.reportDelivery(0, 1);
+      failToConnect(peer, 1);
+      fixture.advanceTime(1_000);
+    }
+    fixture.electLeader();
+    fixture.advanceTime(60_000);
+
+    assertThat(explainSources(first)).containsExactly(server.peerId);
+    assertThat(explainSources(addViewer(0, OPEN)).contains(peer.peerId))
+        .isEqualTo(failureCount == 13);
+    fixture.advanceTime(600_000);
+    assertThat(explainSources(first)).contains(peer.peerId);
   }
 
   @Test

@@ -9,7 +9,14 @@ import java.util.Arrays;
  * routers, so it also holds for the viewer's next process and for its neighbours.
  */
 public final class FailedPairs {
-  private static final int CAPACITY = 12;
+  /**
+   * One more unexpired failure excludes the source for all addresses, so that none is forgotten.
+   */
+  private static final int MAX_PAIR_COUNT = 128;
+
+  /** The key of an address is odd, and 0 is that of none. */
+  private static final long ANY_ADDRESS_KEY = 2;
+
   private static final int DURATION_MS = 600_000;
 
   /** One pair in ten fails by chance, so a source's first failure in a row says nothing of it. */
@@ -23,18 +30,17 @@ public final class FailedPairs {
 
   private static final int OPEN_SOURCES_ONLY_MS = 120_000;
 
-  private final long[] addressKeys = new long[CAPACITY];
-  private final long[] expiriesMs = new long[CAPACITY];
+  // Oldest first.
+  private long[] addressKeys = {};
+  private long[] expiriesMs = {};
 
   /** The source's {@link PathState#computeOriginKey} at the failures. */
   private final long originKey;
 
-  private int nextIndex;
   private int consecutiveCount;
 
   private FailedPairs(long originKey) {
     this.originKey = originKey;
-    Arrays.fill(expiriesMs, Member.NEVER);
   }
 
   /** Records that no path opened, and returns whether that counts against {@code source}. */
@@ -48,7 +54,7 @@ public final class FailedPairs {
       pairs = new FailedPairs(source.path.computeOriginKey());
       source.path.failedPairs = pairs;
     }
-    pairs.addPair(viewer.path.addressKey, nowMs + DURATION_MS);
+    pairs.addPair(viewer.path.addressKey, DURATION_MS, nowMs);
     if (++viewer.path.viewerFailureCount > MAX_VIEWER_FAILURE_COUNT) {
       // Its class may be wrong, as with a mapping that depends on the address only.
       viewer.path.openSourcesOnlyUntilMs = nowMs + OPEN_SOURCES_ONLY_MS;
@@ -68,12 +74,12 @@ public final class FailedPairs {
   /** Returns the source's unexpired pairs in an even number of bytes, which is 0 without any. */
   public static ByteBuffer encodePairs(Member source, long nowMs) {
     FailedPairs pairs = source.path.failedPairs;
-    ByteBuffer value = ByteBuffer.allocate(Long.BYTES + CAPACITY * (Long.BYTES + Integer.BYTES));
+    int count = pairs == null ? 0 : pairs.addressKeys.length;
+    ByteBuffer value = ByteBuffer.allocate(Long.BYTES + count * (Long.BYTES + Integer.BYTES));
     value.putLong(pairs == null ? 0 : pairs.originKey);
-    for (int i = 0; pairs != null && i < CAPACITY; i++) {
-      int index = (pairs.nextIndex + i) % CAPACITY;
-      if (nowMs < pairs.expiriesMs[index]) {
-        value.putLong(pairs.addressKeys[index]).putInt((int) (pairs.expiriesMs[index] - nowMs));
+    for (int i = 0; pairs != null && i < count; i++) {
+      if (nowMs < pairs.expiriesMs[i]) {
+        value.putLong(pairs.addressKeys[i]).putInt((int) (pairs.expiriesMs[i] - nowMs));
       }
     }
     return value.position() == Long.BYTES ? value.limit(0) : value.flip();
@@ -84,7 +90,7 @@ public final class FailedPairs {
     if (value.hasRemaining()) {
       var pairs = new FailedPairs(value.getLong());
       while (value.hasRemaining()) {
-        pairs.addPair(value.getLong(), nowMs + value.getInt());
+        pairs.addPair(value.getLong(), value.getInt(), nowMs);
       }
       source.path.failedPairs = pairs;
     }
@@ -95,16 +101,25 @@ public final class FailedPairs {
     return originKey != 0 && originKey != path.computeOriginKey();
   }
 
-  private void addPair(long addressKey, long expiryMs) {
-    addressKeys[nextIndex] = addressKey;
-    expiriesMs[nextIndex] = expiryMs;
-    nextIndex = (nextIndex + 1) % CAPACITY;
+  private void addPair(long addressKey, int durationMs, long nowMs) {
+    int start = 0;
+    while (start < expiriesMs.length && expiriesMs[start] <= nowMs) {
+      start++;
+    }
+    boolean isFull = expiriesMs.length - start >= MAX_PAIR_COUNT;
+    start = isFull ? expiriesMs.length : start;
+    addressKeys = Arrays.copyOfRange(addressKeys, start, addressKeys.length + 1);
+    expiriesMs = Arrays.copyOfRange(expiriesMs, start, expiriesMs.length + 1);
+    addressKeys[addressKeys.length - 1] = isFull ? ANY_ADDRESS_KEY : addressKey;
+    expiriesMs[expiriesMs.length - 1] = nowMs + durationMs;
   }
 
   static boolean hasFailed(Member viewer, Member source, long nowMs) {
     FailedPairs pairs = source.path.failedPairs;
-    for (int i = 0; pairs != null && i < CAPACITY; i++) {
-      if (pairs.addressKeys[i] == viewer.path.addressKey && nowMs < pairs.expiriesMs[i]) {
+    for (int i = 0; pairs != null && i < pairs.addressKeys.length; i++) {
+      long key = pairs.addressKeys[i];
+      if ((key == viewer.path.addressKey || key == ANY_ADDRESS_KEY)
+          && nowMs < pairs.expiriesMs[i]) {
         return true;
       }
     }
