@@ -26,4 +26,9 @@ public interface Sender {
   default @Nullable Endpoint getOrigin() {
     return getAddress();
   }
+
+  /** Returns whether {@link #getOrigin} is not null. */
+  default boolean usesDatagrams() {
+    return getOrigin() != null;
+  }
 }

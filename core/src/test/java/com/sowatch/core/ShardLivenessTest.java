@@ -240,6 +240,31 @@ class ShardLivenessTest {
   }
 
   @Test
+  void leaderExpectsNoDatagramsFromHttpsViewersAlsoAfterAnElection() {
+    fixture.addServer(0, 200);
+    List<ScriptedClient> viewers = Stream.generate(() -> fixture.addViewer(0)).limit(120).toList();
+    viewers.forEach(ScriptedClient::turnToHttps);
+    viewers.forEach(viewer -> viewer.requestList(Purpose.JOIN, 5));
+    assertThat(fixture.shard.getContact(fixture.nowMs).senderCount()).isOne();
+
+    fixture.sources.clear();
+    fixture.electLeader();
+    fixture.advanceTime(1_000);
+    viewers.subList(0, 30).forEach(viewer -> viewer.requestList(Purpose.HEARTBEAT, 5));
+
+    assertThat(fixture.shard.getContact(fixture.nowMs).senderCount()).isZero();
+  }
+
+  @Test
+  void serverThatSendsOnlyOverHttpsDoesNotShowThatDatagramsArrive() {
+    fixture.addServer(0, 1).turnToHttps();
+
+    fixture.advanceTime(12_000);
+
+    assertThat(fixture.shard.getContact(fixture.nowMs).servers()).isEqualTo(ServerContact.SILENT);
+  }
+
+  @Test
   void leaderExpectsNoHeartbeatsFromViewersThatHaveLeft() {
     fixture.addServer(0, 100);
     List<ScriptedClient> viewers = Stream.generate(() -> fixture.addViewer(0)).limit(10).toList();

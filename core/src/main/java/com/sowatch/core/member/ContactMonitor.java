@@ -5,7 +5,7 @@ import com.sowatch.core.ServerContact;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Role;
 
-/** Measures, for one term, which clients reach the leader and how many should. */
+/** Measures, for one term, which clients' datagrams reach the leader and how many should. */
 public final class ContactMonitor {
   private static final int MAX_ACTIVE_SILENCE_MS = 5_000;
   private static final int MIN_SILENCE_MS = 10_000;
@@ -18,6 +18,7 @@ public final class ContactMonitor {
   private boolean hasServer;
 
   private final int inheritedSenderCount;
+  private long httpsExchangeCount;
 
   // The senders whose latest exchange was in the current window, and in the previous one.
   private long windowStartMs;
@@ -38,6 +39,11 @@ public final class ContactMonitor {
   }
 
   public void recordExchange(Member member, Sender sender, Exchange exchange, long nowMs) {
+    if (!sender.usesDatagrams()) {
+      // A sender that has turned to HTTPS stays counted for a window: this leader may be the cause.
+      httpsExchangeCount++;
+      return;
+    }
     advanceWindow(nowMs);
     if (member.session.contactWindowMs == windowStartMs) {
       senderCount--;
@@ -62,11 +68,18 @@ public final class ContactMonitor {
             || (exchange.offer() != null && exchange.offer().budget() > 0));
   }
 
-  /** Returns the members that have lately sent heartbeats, and are neither dormant nor gone. */
+  /** Returns the members that have lately sent datagrams, and are neither dormant nor gone. */
   public int getSenderCount(long nowMs) {
     advanceWindow(nowMs);
-    return Math.max(
-        senderCount + previousSenderCount, windowStartMs == termStartMs ? inheritedSenderCount : 0);
+    return Math.max(senderCount + previousSenderCount, estimateInheritedSenders(nowMs));
+  }
+
+  /** Returns a lower bound. The table does not say which members use HTTPS, but their rate does. */
+  private int estimateInheritedSenders(long nowMs) {
+    long maxHttpsSenderCount = httpsExchangeCount * WINDOW_MS / Math.max(1, nowMs - termStartMs);
+    return windowStartMs == termStartMs
+        ? (int) Math.max(0, inheritedSenderCount - maxHttpsSenderCount)
+        : 0;
   }
 
   private void advanceWindow(long nowMs) {

@@ -37,6 +37,9 @@ public final class ShardLeader {
   /** Late or lost replies count once they have lasted this long. */
   private static final int MAX_UNHEALTHY_MS = 8_000;
 
+  /** {@code datagramCount} is the part of {@code exchangeCount} that did not come over HTTPS. */
+  record ExchangeCounts(int exchangeCount, int datagramCount) {}
+
   private record PendingBatch(Batch batch, long proposedMs, int shardCount) {}
 
   final int shardId;
@@ -60,6 +63,7 @@ public final class ShardLeader {
 
   // Since the runtime last published its load.
   private int exchangeCount;
+  private int datagramCount;
   private int retryCount;
 
   /** By a hash of the sender. Only its first exchange counts toward the share of retries. */
@@ -101,9 +105,14 @@ public final class ShardLeader {
         && nowMs - Math.max(oldest.proposedMs(), committedMs) >= MAX_COMMIT_DELAY_MS;
   }
 
-  void countExchange(long peerId, Exchange exchange) {
+  void countExchange(Sender sender, Exchange exchange) {
     exchangeCount++;
-    int index = (int) Hashing.mixBits(peerId) & 0xffff;
+    // Other trackers forward exchanges also while this one's datagrams are lost, either way.
+    if (!sender.usesDatagrams()) {
+      return;
+    }
+    datagramCount++;
+    int index = (int) Hashing.mixBits(sender.getPeerId()) & 0xffff;
     retryCount += exchange.isRetry() && !sampledSenders.get(index) ? 1 : 0;
     sampledSenders.set(index);
   }
@@ -112,8 +121,8 @@ public final class ShardLeader {
    * Returns the exchanges since the previous call. A leader whose replies have long been late or
    * lost reports none, so that its shard is moved like that of a tracker that no client reaches.
    */
-  int takeExchangeCount(long nowMs) {
-    int count = exchangeCount;
+  ExchangeCounts takeExchangeCounts(long nowMs) {
+    var counts = new ExchangeCounts(exchangeCount, datagramCount);
     boolean isTimely = commitDelayMs < MAX_COMMIT_DELAY_MS && !isBacklogged(nowMs);
     // The last commit of an idle shard says nothing about the present.
     if (isTimely || (pendingBatches.isEmpty() && nowMs - committedMs >= MAX_UNHEALTHY_MS)) {
@@ -123,12 +132,13 @@ public final class ShardLeader {
       healthyMs = nowMs;
     }
     exchangeCount = 0;
+    datagramCount = 0;
     retryCount = 0;
     sampledSenders.clear();
-    return nowMs - healthyMs < MAX_UNHEALTHY_MS ? count : 0;
+    return nowMs - healthyMs < MAX_UNHEALTHY_MS ? counts : new ExchangeCounts(0, 0);
   }
 
-  /** Returns whether commits have long been late. Call after {@link #takeExchangeCount}. */
+  /** Returns whether commits have long been late. Call after {@link #takeExchangeCounts}. */
   boolean hasLateCommits(long nowMs) {
     return nowMs - timelyCommitMs >= MAX_UNHEALTHY_MS;
   }

@@ -55,6 +55,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private final HeldExchanges held = new HeldExchanges();
   private final Map<Integer, ShardLeader> leaders = new ConcurrentHashMap<>();
   private volatile ThreadLoad load = ThreadLoad.IDLE;
+  private volatile double datagramRate;
   private volatile List<Integer> lateShardIds = List.of();
   private long loadPublishedMs;
   private long lastCycleMs;
@@ -139,6 +140,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     }
     if (leaders.isEmpty()) {
       load = ThreadLoad.IDLE;
+      datagramRate = 0;
       lateShardIds = List.of();
     }
   }
@@ -157,6 +159,11 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   /** May be called from any thread. */
   public ThreadLoad getLoad() {
     return load;
+  }
+
+  /** Returns the load's exchanges a second that are datagrams. May be called from any thread. */
+  public double getDatagramRate() {
+    return datagramRate;
   }
 
   /** Returns the shards whose commits have long been late. May be called from any thread. */
@@ -320,7 +327,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     if (leader == null || leader.isStalled(nowMs)) {
       return node.refuseAsNonLeader(exchange);
     }
-    leader.countExchange(sender.getPeerId(), exchange);
+    leader.countExchange(sender, exchange);
     overload.recordLoss(sender.getPeerId(), sender.getRole(), exchange, nowMs);
     // Every join of a split title comes to its home shard first. A redirect costs as much as a
     // refusal and adds no member, so it is not shed.
@@ -383,10 +390,13 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
 
   private void publishLoad(long nowMs) {
     Map<Integer, Double> rates = new HashMap<>();
+    int datagramCount = 0;
     for (ShardLeader leader : leaders.values()) {
-      rates.put(
-          leader.shardId, 1_000.0 * leader.takeExchangeCount(nowMs) / (nowMs - loadPublishedMs));
+      ShardLeader.ExchangeCounts counts = leader.takeExchangeCounts(nowMs);
+      rates.put(leader.shardId, 1_000.0 * counts.exchangeCount() / (nowMs - loadPublishedMs));
+      datagramCount += counts.datagramCount();
     }
+    datagramRate = 1_000.0 * datagramCount / (nowMs - loadPublishedMs);
     meter.recordIdleTime(nowMs);
     load = new ThreadLoad(overload.getUtilization(), Map.copyOf(rates));
     lateShardIds =

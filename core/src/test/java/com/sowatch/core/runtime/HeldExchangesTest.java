@@ -1,6 +1,7 @@
 package com.sowatch.core.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.sowatch.core.Authenticator;
 import com.sowatch.core.Sender;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +40,13 @@ class HeldExchangesTest {
   private static final Endpoint SUCCESSOR = Endpoint.fromIpv4(3, 1);
 
   private record FixedSender(long getPeerId, Role getRole, Endpoint getAddress) implements Sender {}
+
+  private record HttpsSender(long getPeerId, Role getRole, Endpoint getAddress) implements Sender {
+    @Override
+    public @Nullable Endpoint getOrigin() {
+      return null;
+    }
+  }
 
   private record Task(long timeMs, Runnable action) {}
 
@@ -199,6 +208,27 @@ class HeldExchangesTest {
 
     assertThat(runtime.getLoad().exchangesPerSecondByShardId().get(0) > 0)
         .isEqualTo(isLoadReported);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, 0", "1, false, 100", "1, true, 0"})
+  void httpsExchangesHideNeitherLostDatagramsNorLostReplies(
+      int datagramsPerStep, boolean isRetry, double expectedRate) {
+    startLeader();
+
+    for (int peerId = 1; peerId <= 1_200; peerId++) {
+      var exchange =
+          new Exchange(0, 1, 1, Purpose.HEARTBEAT, Stamp.NONE, 1, null, null, Usage.NONE, 0);
+      Endpoint address = Endpoint.fromIpv4(peerId, 0);
+      runtime.submitExchange(new HttpsSender(10_000 + peerId, Role.VIEWER, address), exchange);
+      for (int i = 0; i < datagramsPerStep; i++) {
+        runtime.submitExchange(
+            new FixedSender(peerId, Role.VIEWER, address), exchange.withRetry(isRetry));
+      }
+      runFor(10);
+    }
+
+    assertThat(runtime.getDatagramRate()).isCloseTo(expectedRate, within(5.0));
   }
 
   @ParameterizedTest

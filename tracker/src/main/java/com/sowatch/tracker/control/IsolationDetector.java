@@ -5,8 +5,9 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Notices that clients do not reach a tracker, although the other trackers may. A tracker that
- * leads nothing gets no exchanges either way, so the finding is kept for a while. Does no I/O.
+ * Notices that clients' datagrams do not reach a tracker, although the other trackers may, and
+ * forward HTTPS exchanges to it. A tracker that leads nothing gets no datagrams either way, so the
+ * finding is kept for a while. Does no I/O.
  */
 public final class IsolationDetector {
   static final int MIN_SAMPLE_COUNT = 3;
@@ -15,7 +16,7 @@ public final class IsolationDetector {
   private static final Duration MAX_RETENTION = Duration.ofHours(1);
   static final int MIN_MEMBER_COUNT = 100;
 
-  /** A member sends about every 4 s. Servers alone, or forwarded exchanges, stay below this. */
+  /** A member sends about every 4 s. Servers alone stay below this. */
   private static final double MIN_RATE_PER_MEMBER = 0.02;
 
   /** What a tracker's recent samples show. */
@@ -31,8 +32,8 @@ public final class IsolationDetector {
   private long isolatedUntilMs = Long.MIN_VALUE;
 
   /** The same without knowledge of servers. */
-  public ClientContact addSample(double exchangesPerSecond, int memberCount, long nowMs) {
-    return addSample(exchangesPerSecond, memberCount, List.of(), false, nowMs);
+  public ClientContact addSample(double datagramsPerSecond, int memberCount, long nowMs) {
+    return addSample(datagramsPerSecond, memberCount, List.of(), false, nowMs);
   }
 
   /**
@@ -42,13 +43,13 @@ public final class IsolationDetector {
    * @param isServerHeard whether another tracker hears a server
    */
   public ClientContact addSample(
-      double exchangesPerSecond,
+      double datagramsPerSecond,
       int memberCount,
       List<ServerContact> serverContacts,
       boolean isServerHeard,
       long nowMs) {
     boolean isMeasurable = memberCount >= MIN_MEMBER_COUNT;
-    boolean isActive = exchangesPerSecond >= MIN_RATE_PER_MEMBER * memberCount;
+    boolean isActive = datagramsPerSecond > MIN_RATE_PER_MEMBER * memberCount;
     if (!isMeasurable) {
       // So few viewers may all have left, but a server that other trackers hear has not.
       boolean isServerActive = serverContacts.contains(ServerContact.ACTIVE);

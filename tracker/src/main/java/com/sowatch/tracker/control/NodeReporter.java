@@ -133,11 +133,7 @@ final class NodeReporter {
                 .containsValue(true);
     clientContact =
         isolationDetector.addSample(
-            threads.stream().mapToDouble(NodeLoad::sumRates).sum(),
-            senderCount,
-            servers,
-            isServerHeard,
-            sampleMs);
+            dataPlane.getDatagramRate(), senderCount, servers, isServerHeard, sampleMs);
   }
 
   NodeReport createReport() {

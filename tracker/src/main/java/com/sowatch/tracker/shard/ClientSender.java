@@ -123,6 +123,11 @@ abstract sealed class ClientSender implements Sender {
     public Endpoint getOrigin() {
       return new Endpoint(originHigh, originLow, originPort);
     }
+
+    @Override
+    public boolean usesDatagrams() {
+      return true;
+    }
   }
 
   /** A client that is answered through a future. */

@@ -231,6 +231,11 @@ public final class DataPlane implements AutoCloseable {
     return threads.stream().map(thread -> thread.runtime.getLoad()).toList();
   }
 
+  /** Returns the exchanges a second that the led shards receive as datagrams. */
+  public double getDatagramRate() {
+    return threads.stream().mapToDouble(thread -> thread.runtime.getDatagramRate()).sum();
+  }
+
   /**
    * Runs {@code function}, such as {@code Shard::takeLoad}, on a shard that this node leads. It may
    * see uncommitted state. The future completes on the serving thread, so dependent stages must not

@@ -53,6 +53,16 @@ class IsolationTest extends ModelCluster {
   }
 
   @Test
+  void trackerWithOnlyHttpsViewersIsJudgedByItsServers() {
+    var detector = new IsolationDetector();
+    detector.addSample(0, 0, List.of(ServerContact.SILENT), true, 0);
+    detector.addSample(0, 0, List.of(ServerContact.SILENT), true, 1_000);
+
+    assertThat(detector.addSample(0, 0, List.of(ServerContact.SILENT), true, 2_000))
+        .isEqualTo(IsolationDetector.ClientContact.ISOLATED);
+  }
+
+  @Test
   void isolatedLeaderHandsOverAndIsRetriedAtGrowingIntervals() {
     assertThat(runCluster(IsolationDetector.MIN_SAMPLE_COUNT - 1, 1)).isZero();
     assertThat(runCluster(1, 1)).isEqualTo(2);
