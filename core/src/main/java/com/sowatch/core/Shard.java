@@ -509,9 +509,7 @@ public final class Shard {
 
   private void updateSession(Member member, Sender sender, Exchange exchange, Stamp stamp) {
     contactMonitor.recordExchange(member, sender, exchange, stamp.timeMs());
-    if (sender.getOrigin() != null || exchange.connectivity() != null) {
-      members.getEpoch().finishUpgrade();
-    }
+
     if (!SessionGuard.hasSameAddress(member, sender)) {
       swarms.removeFromIndexes(member);
       servers.removeServer(member);

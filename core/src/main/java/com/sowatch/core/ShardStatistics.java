@@ -2,7 +2,6 @@ package com.sowatch.core;
 
 import com.sowatch.protocol.Reachability;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * The sizes of a leader's state.
@@ -17,8 +16,4 @@ public record ShardStatistics(
     int swarmCount,
     long mapVersion,
     int loggedShardCount,
-    Map<Reachability, Integer> viewerCounts) {
-  public ShardStatistics {
-    viewerCounts = Objects.requireNonNullElse(viewerCounts, Map.of()); // Release 0.1 sends none.
-  }
-}
+    Map<Reachability, Integer> viewerCounts) {}

@@ -252,7 +252,7 @@ class ShardRankingTest {
     assertThat(fixture.findSourceId(0, 5)).isZero();
   }
 
-  /** An earlier build reads any further bytes of that record as a filter and accusers. */
+  /** Any further bytes of that record are read as a filter and accusers. */
   @Test
   void recordWithThePeersIdHasOnlyTheLatestViewers() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;

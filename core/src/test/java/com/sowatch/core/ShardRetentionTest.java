@@ -118,7 +118,7 @@ class ShardRetentionTest {
   }
 
   @Test
-  void leaderOfAnEarlierReleaseRestartsTheLeaseEpoch() {
+  void storedEpochOfTheFirstReleaseRestartsTheLeaseEpoch() {
     fixture.addPeer(0, 1, 0, 50);
     fixture.advanceTime(Timing.LEASE_MS);
     fixture.findSourceId(0, 5);
@@ -126,15 +126,9 @@ class ShardRetentionTest {
     fixture.electLeader();
     fixture.advanceTime(20_000);
 
-    // Such a leader replaces a complete epoch's record at once, and may then renew the lease.
+    // That release stored no lease epoch, and may have renewed the lease without a record.
     var writer = new RecordWriter();
-    fixture.table.forEachRecord(
-        ShardTable.Kind.RETENTION_EPOCH,
-        (key, value) -> {
-          byte number = (byte) ((value.get() + 1) % (1 << RetentionEpoch.NUMBER_BITS));
-          assertThat(value.getInt()).isEqualTo(HOLDINGS_RETENTION_MS);
-          writer.putRecord(ShardTable.Kind.RETENTION_EPOCH, key, 5).put(number).putInt(0);
-        });
+    writer.putRecord(ShardTable.Kind.RETENTION_EPOCH, 0, 5).put((byte) 0).putInt(0);
     fixture.table.apply(writer.takeRecords());
     fixture.electLeader();
     fixture.advanceTime(Timing.LEASE_MS);
@@ -143,7 +137,7 @@ class ShardRetentionTest {
   }
 
   @Test
-  void upgradedLeaderLogsNoNewKindOfRecordUntilAClientIsUpgraded() {
+  void tableOfTheFirstReleaseGetsEveryKindOfRecord() {
     var writer = new RecordWriter();
     writer.putRecord(ShardTable.Kind.RETENTION_EPOCH, 0, 5).put((byte) 0).putInt(1_000);
     fixture.table.apply(writer.takeRecords());
@@ -163,14 +157,8 @@ class ShardRetentionTest {
     fixture.advanceTime(14_000);
     assertThat(viewer.requestList(Purpose.JOIN, 5).list()).isNotNull();
     fixture.advanceTime(40_000);
-    assertThat(fixture.table.getRecordCount(ShardTable.Kind.SHARED_ENDPOINT)).isZero();
 
-    ScriptedClient upgraded = fixture.addViewer(0);
-    upgraded.setOriginPort(40_000);
-    upgraded.requestList(Purpose.JOIN, 5);
-    fixture.advanceTime(40_000);
-
-    assertThat(fixture.table.getRecordCount(ShardTable.Kind.SHARED_ENDPOINT)).isOne();
+    assertThat(fixture.table.getRecordCount(ShardTable.Kind.SHARED_ENDPOINT)).isPositive();
   }
 
   @Test

@@ -36,7 +36,7 @@ public final class LeaseLedger {
   /** The window and the epoch's number follow. A reader that ignores them charges more. */
   private static final int WINDOW_BYTES = 2;
 
-  /** Ends a retired lease's record. Earlier releases ignore it. */
+  /** Ends a retired lease's record. */
   private static final byte[] RETIRED_SUFFIX = {1};
 
   private static final byte[] NO_SUFFIX = {};

@@ -23,7 +23,7 @@ final class FailureRecords {
     return value.remaining() % 2 == 1;
   }
 
-  /** The id is inverted, because an earlier build would take the record for that peer's history. */
+  /** The id is stored inverted. */
   static long readPeerId(ByteBuffer value) {
     return ~value.getLong();
   }

@@ -10,13 +10,13 @@ import java.util.Arrays;
  * The set of viewers that a peer's {@link LeaseHistory} has displaced. While it has room, the
  * history's filter stays empty, and so matches no stranger. See journal/bugs/K19.md.
  *
- * <p>To an earlier build, the record is the history of a silent peer with the inverted id.
+ * <p>The record is stored like a history, under the inverted id of the peer.
  */
 final class LeaseArchive {
   /** Bounds the work of a search or a copy. */
   private static final int MAX_VIEWER_COUNT = 8_192;
 
-  /** Stands for a history's viewers and filter, since an earlier build throws on a partial one. */
+  /** Unused bytes of the stored format. */
   private static final int PADDING_BYTES = 384;
 
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES + PADDING_BYTES;
@@ -63,9 +63,7 @@ final class LeaseArchive {
     }
     viewerHashes = Arrays.copyOf(viewerHashes, viewerHashes.length + 1);
     viewerHashes[viewerHashes.length - 1] = viewerHash;
-    if (!writer.isDiscarding(ShardTable.Kind.SHARED_ENDPOINT)) {
-      appendToRecord(peerId, writer);
-    }
+    appendToRecord(peerId, writer);
     return true;
   }
 

@@ -14,9 +14,8 @@ import java.util.stream.IntStream;
  * in a {@link LeaseArchive}, or else in a Bloom filter, which may also match a stranger, so more of
  * their reports are necessary.
  *
- * <p>Earlier releases throw on an unknown kind of record, so this is a {@link
- * ShardTable.Kind#SHARED_ENDPOINT} record that is longer than an endpoint's, under a hash of the
- * peer's id. Their leaders take it for a silent member's, and delete it.
+ * <p>It is stored as a {@link ShardTable.Kind#SHARED_ENDPOINT} record that is longer than an
+ * endpoint's, under a hash of the peer's id.
  */
 public final class LeaseHistory {
   public static final int MAX_VIEWER_COUNT = 64;

@@ -12,9 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Explanation(
     long mapVersion, String viewerGroup, int freeRangeCount, List<Candidate> candidates) {
-  /**
-   * A source with its map cost and its score, in which lower is better. Release 0.1 sends no class.
-   */
+  /** A source with its map cost and its score, in which lower is better. */
   public record Candidate(
       @JsonFormat(shape = JsonFormat.Shape.STRING) long sourceId,
       boolean isServer,

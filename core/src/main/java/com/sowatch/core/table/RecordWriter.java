@@ -7,23 +7,9 @@ import java.util.Arrays;
 public final class RecordWriter {
   private ByteBuffer buffer = ByteBuffer.allocate(4_096).put(ShardTable.FORMAT_VERSION);
 
-  private boolean hasOnlyOriginalKinds;
-
-  /** While set, records of {@link ShardTable.Kind#isOptional optional} kinds are discarded. */
-  void setOnlyOriginalKinds(boolean isSet) {
-    hasOnlyOriginalKinds = isSet;
-  }
-
-  /** Returns whether records of {@code kind} are not stored, and so cannot be patched. */
-  public boolean isDiscarding(ShardTable.Kind kind) {
-    return hasOnlyOriginalKinds && kind.isOptional();
-  }
-
   /** Starts a record. The caller writes exactly {@code length} bytes to the result. */
   public ByteBuffer putRecord(ShardTable.Kind kind, long key, int length) {
-    if (isDiscarding(kind)) {
-      return ByteBuffer.allocate(Math.max(0, length));
-    }
+
     return startRecord(kind.code, key, length);
   }
 

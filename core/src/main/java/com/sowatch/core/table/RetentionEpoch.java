@@ -36,9 +36,6 @@ public final class RetentionEpoch {
   /** The logged duration, at most {@link Timing#HOLDINGS_RETENTION_MS}. */
   private int durationMs;
 
-  /** Whether an earlier release has led the shard, and only its clients have been heard since. */
-  private boolean isUpgrading;
-
   private int leaseNumber;
   private int leaseDurationMs = LEASE_EPOCH_MS;
   private long loggedAtMs;
@@ -49,17 +46,16 @@ public final class RetentionEpoch {
     table.forEachRecord(
         ShardTable.Kind.RETENTION_EPOCH,
         (_, value) -> {
-          boolean hasLeaseEpoch = value.remaining() > EPOCH_BYTES;
-          if (hasLeaseEpoch) {
+          // Release 0.1 stored only the number and the duration.
+          if (value.remaining() > EPOCH_BYTES) {
             value.position(value.position() + EPOCH_BYTES);
             leaseNumber = Byte.toUnsignedInt(value.get());
             leaseDurationMs = value.getInt();
           }
           number = value.get();
           durationMs = value.getInt();
-          isUpgrading = !hasLeaseEpoch || value.get() != 0;
         });
-    writer.setOnlyOriginalKinds(isUpgrading);
+
     if (durationMs == Timing.HOLDINGS_RETENTION_MS) {
       number = (number + 1) & NUMBER_MASK;
       durationMs = 0;
@@ -89,18 +85,6 @@ public final class RetentionEpoch {
     };
   }
 
-  /**
-   * Call for an exchange that no client of release 0.1 can send. Clients are upgraded after all
-   * trackers, so every follower then knows every kind of record.
-   */
-  public void finishUpgrade() {
-    if (isUpgrading) {
-      isUpgrading = false;
-      writer.setOnlyOriginalKinds(false);
-      writeRecord();
-    }
-  }
-
   /** From 0 to 255. */
   public int getLeaseNumber() {
     return leaseNumber;
@@ -127,20 +111,15 @@ public final class RetentionEpoch {
     return durationMs == Timing.HOLDINGS_RETENTION_MS && leaseDurationMs == LEASE_EPOCH_MS;
   }
 
-  /**
-   * A leader of an earlier release reads only the first epoch, and does not log renewals. It finds
-   * the previous epoch complete, so it restarts the current one, and that write removes the lease
-   * epoch before any renewal can make it wrong.
-   */
+  /** The stored format has unused bytes at both ends. */
   private void writeRecord() {
     writer
         .putRecord(ShardTable.Kind.RETENTION_EPOCH, 0, 3 * EPOCH_BYTES + Byte.BYTES)
-        .put((byte) ((number - 1) & NUMBER_MASK))
-        .putInt(Timing.HOLDINGS_RETENTION_MS)
+        .put(new byte[EPOCH_BYTES])
         .put((byte) leaseNumber)
         .putInt(leaseDurationMs)
         .put((byte) number)
         .putInt(durationMs)
-        .put((byte) (isUpgrading ? 1 : 0));
+        .put((byte) 0);
   }
 }

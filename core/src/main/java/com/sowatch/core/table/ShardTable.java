@@ -26,7 +26,7 @@ public final class ShardTable {
   static final int PATCH_FLAG = 0x40;
   static final int PATCH_PART_HEADER_BYTES = 8;
 
-  /** The kinds of record. A tracker of an earlier release throws on a kind that it lacks. */
+  /** The kinds of record. */
   public enum Kind {
     MAP_VERSION(0),
     SOURCE(1),
@@ -40,11 +40,6 @@ public final class ShardTable {
 
     Kind(int code) {
       this.code = (byte) code;
-    }
-
-    /** Returns whether release 0.1 lacks the kind, and a leader can serve its clients without. */
-    boolean isOptional() {
-      return this == SHARED_ENDPOINT || this == DORMANT_PEER;
     }
   }
 

@@ -7,7 +7,6 @@ import com.sowatch.alto.SourceMaps;
 import com.sowatch.alto.service.FollowedMaps;
 import com.sowatch.alto.service.UpdateStreamClient;
 import com.sowatch.alto.service.UpstreamResources;
-import com.sowatch.http.HttpError;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -227,13 +226,7 @@ final class UpstreamFollower {
       publisher.publishVersion(
           ThreadLocalRandom.current().nextLong(),
           "follow " + sourceName + " from " + AltoException.sanitizeText(subscription.toString()),
-          // Trackers of earlier releases end no session when they follow, push or stop following.
-          base -> {
-            if (!base.sources().getSource(sourceName).equals(current)) {
-              throw new HttpError(409, "another tracker has changed " + sourceName);
-            }
-            return base.sources().withSource(sourceName, maps);
-          },
+          base -> base.sources().withSource(sourceName, maps),
           (table, _) -> {
             Subscriptions.checkSubscription(table, sourceName, subscription);
             Subscriptions.checkSession(table, sourceName, sessionId);

@@ -284,35 +284,6 @@ class MapFollowTest {
   }
 
   @Test
-  void followerCannotOverwriteAPushIfItsSessionWasNotEnded() throws Exception {
-    try (var _ = followStaticServer("")) {
-      cluster.assertConverges(1, 3);
-      waitUntil(() -> getFollowStatus().equals("polling"));
-      Node deposed = cluster.nodes.getFirst();
-      String sessionKey = "maps/sessions/" + MapSources.OPERATOR;
-      try {
-        deposed.pauseLatch = new CountDownLatch(1);
-        documents.put("c", formatCosts(200));
-        waitUntil(() -> deposed.isReadPaused);
-        deposed.staleTable = Map.copyOf(cluster.table);
-        node.client.setSubscription(null, null);
-        // As a tracker of an earlier release leaves it.
-        cluster.table.put(sessionKey, deposed.staleTable.get(sessionKey));
-        node.pushCostPatch(9);
-      } finally {
-        deposed.pauseLatch.countDown();
-      }
-
-      waitUntil(() ->
-          node.getTopology().getVersion() > 2
-              || new Subscriptions(node)
-                  .getLocalStatus(MapSources.OPERATOR)
-                  .startsWith("retrying"));
-      cluster.assertConverges(2, 9);
-    }
-  }
-
-  @Test
   void streamedPrefixMoveWithoutNewCostsIsPublished() throws Exception {
     queueFullMapEvents(3);
     try (var _ = followStaticServer(IDLE_STREAM)) {
