@@ -60,7 +60,7 @@ final class MapSynchronizer {
         replica.awaitHead(
             hasCaughtUp ? readLocalHead() : cluster.readLatestValue(MapPublisher.HEAD_KEY));
     hasCaughtUp = true;
-return publisher.hasAmbiguousCosts(version)
+    return publisher.hasAmbiguousCosts(version)
         ? replica.awaitRequiredVersion(version.getVersion() + 1)
         : version;
   }
