@@ -8,8 +8,7 @@ info:
     Source ids are strings, and so is any integer beyond 2^53.
 
     A write is acknowledged once a majority of the control group has it on disk. After a timeout or 503,
-    its outcome is unknown, and it may be repeated with the headers that /v1/revision describes.
-    Without them, each repetition is a new write.
+    its outcome is unknown, and it may be repeated with the same two headers (see /v1/revision).
 
     A read of titles or policy has every write that was acknowledged before it, or gets 503.
     With `allow_stale`, a tracker answers from its own copy instead.
@@ -108,13 +107,11 @@ paths:
     get:
       summary: The base revision for a write.
       description: >
-        Send it as the header Sowatch-Base-Revision, with one random Sowatch-Request-Id (1 to 64 letters,
-        digits, hyphens or underscores), in every attempt at a write other than /v1/recovery.
-        The write then takes effect at most once. It gets 409 if, since that revision, a restore, a forced recovery
-        or another write has changed its subject: a title's name, a lever, a map source, a node or a split.
+        An opaque number. Send it as Sowatch-Base-Revision, with one random Sowatch-Request-Id, in every attempt at a write.
+        The write then takes effect at most once. It gets 409 if, since that number, a forced recovery or another write
+        has changed its subject: a title's name, a lever, a map source, a node or a split.
         `Retry-After: 0` on that response means that the write had no effect.
-        A write without the headers gets 503 if its subject may have changed while it waited for over 3 s in a tracker,
-        or if its client has closed and the subject changed in the last 5 minutes. A delay in a proxy goes unnoticed.
+        A number from another founding, from a history that a rollback lost, or from before the last 16 control leaders gets 409 too.
       x-access: account
       responses:
         '200':
@@ -129,21 +126,33 @@ paths:
           description: OK
           content: {application/zip: {schema: {type: string, format: binary}}}
         default: {$ref: '#/components/responses/Error'}
-  /v1/restore:
+  /v1/founding:
     post:
-      summary: Load a backup.
+      summary: Found a cluster on empty seeds. Until then they answer 503 on every route that is not public.
+      description: >
+        Send it to a seed. It commits the whole backup or nothing, and returns once the cluster accepts writes.
+        A repetition with the same body succeeds until the first other write.
       parameters:
-        - {name: overwrite, in: query, schema: {type: boolean}}
-        - {name: Sowatch-Time-Ms, in: header, description: The client's Unix time. The new versions use it if the tracker's clock is behind., schema: {type: integer}}
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
+        - {name: Sowatch-Time-Ms, in: header, description: The client's Unix time. A backup's new versions use it if the tracker's clock is behind., schema: {type: integer}}
       requestBody:
-        required: true
+        description: A backup. Without a body, the cluster is empty.
         content: {application/zip: {schema: {type: string, format: binary}}}
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {$ref: '#/components/schemas/RestoreResult'}}}
-        '409': {description: A title id has other content here.}
-        '428': {description: 'The cluster has maps or a policy, and overwrite is false.'}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Founding'}}}
+        '409': {description: 'A seed has data (code `already_initialized`), or the seeds'' settings differ. With `Retry-After: 0`, get a new base.'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/founding/revision:
+    get:
+      summary: The base revision for a founding. A seed's restart or another founding invalidates it.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: integer}}}
+        '503': {description: A seed does not answer.}
         default: {$ref: '#/components/responses/Error'}
   /v1/traffic:
     get:
@@ -195,6 +204,9 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     post:
       summary: Register a title, or return its entry.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Registration'}}}
@@ -219,6 +231,8 @@ paths:
     delete:
       summary: Delete the title, and those that it replaced.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         '200':
@@ -228,6 +242,9 @@ paths:
   /v1/catalogue/registrations:
     post:
       summary: Register up to 500 titles. Returns the entry that each name then has.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/RegistrationBatch'}}}
@@ -362,6 +379,8 @@ paths:
     put:
       summary: Split the title now, and keep it split for hour_count hours.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: name, in: path, required: true, schema: {type: string}}
       requestBody:
         required: true
@@ -375,6 +394,8 @@ paths:
     put:
       summary: Drain, resume or remove a tracker. The moves follow in the background.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: id, in: path, required: true, schema: {type: integer}}
       requestBody:
         required: true
@@ -387,6 +408,9 @@ paths:
   /v1/shard-count:
     put:
       summary: Raise the number of shards. Titles then move to the added ones.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/ShardCount'}}}
@@ -399,6 +423,9 @@ paths:
     post:
       summary: Force the groups of lost trackers to recover, and return their ids.
       description: A request whose client has closed its connection gets 503, and has no effect.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Recovery'}}}
@@ -411,7 +438,7 @@ paths:
     get:
       summary: The base revision for a recovery. It needs no quorum.
       description: >
-        Send it as the header Sowatch-Base-Revision. The recovery then gets 409 after a later restore, recovery of the
+        Send it as the header Sowatch-Base-Revision. The recovery then gets 409 after a later recovery of the
         control group or change of a node's state. While that group has no leader, it gets 409 after any later write.
       responses:
         '200':
@@ -431,6 +458,9 @@ paths:
   /v1/policy/server-price:
     put:
       summary: Set the server price.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Price'}}}
@@ -442,6 +472,9 @@ paths:
   /v1/policy/copy-budget:
     put:
       summary: Set how much peers may copy inside their ISPs.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/CopyBudget'}}}
@@ -453,6 +486,9 @@ paths:
   /v1/policy/traversal:
     put:
       summary: Set how peers behind NAT are treated.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Traversal'}}}
@@ -465,6 +501,8 @@ paths:
     put:
       summary: Stop assigning a server or a peer.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/Int64'}}
         - {name: force, in: query, description: Accept an id that no tracker knows., schema: {type: boolean}}
       responses:
@@ -475,6 +513,8 @@ paths:
     delete:
       summary: Undo that.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/Int64'}}
         - {name: force, in: query, description: Accept an id that no tracker knows., schema: {type: boolean}}
       responses:
@@ -486,6 +526,8 @@ paths:
     put:
       summary: Stop assigning the servers in a PID.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         '200':
@@ -495,6 +537,8 @@ paths:
     delete:
       summary: Undo that.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         '200':
@@ -505,6 +549,8 @@ paths:
     put:
       summary: Withdraw a title.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         '200':
@@ -514,6 +560,8 @@ paths:
     delete:
       summary: Undo that.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         '200':
@@ -524,6 +572,8 @@ paths:
     put:
       summary: Turn peer delivery off for an ISP.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         '200':
@@ -533,6 +583,8 @@ paths:
     delete:
       summary: Undo that.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         '200':
@@ -550,6 +602,8 @@ paths:
     post:
       summary: Push or patch maps. The body is the network document, then the cost document.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: network, in: query, schema: {type: string}}
         - {name: costs, in: query, schema: {type: string}}
         - {name: network_length, in: query, schema: {type: integer}}
@@ -616,6 +670,8 @@ paths:
     post:
       summary: Publish an earlier version under a new number.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: to, in: query, required: true, schema: {type: integer}}
         - {name: if_version, in: query, schema: {type: integer}}
         - {name: message, in: query, schema: {type: string}}
@@ -629,6 +685,8 @@ paths:
     delete:
       summary: Remove an ISP's feed.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: isp, in: query, required: true, schema: {type: string}}
         - {name: if_version, in: query, schema: {type: integer}}
         - {name: message, in: query, schema: {type: string}}
@@ -642,6 +700,8 @@ paths:
     put:
       summary: Follow an ALTO server.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: isp, in: query, schema: {type: string}}
       requestBody:
         required: true
@@ -654,6 +714,8 @@ paths:
     delete:
       summary: Stop following it.
       parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
         - {name: isp, in: query, schema: {type: string}}
       responses:
         '200':
@@ -794,13 +856,16 @@ paths:
 components:
   securitySchemes:
     credential: {type: http, scheme: bearer, description: The output of `sowatch token`.}
+  parameters:
+    RequestId: {name: Sowatch-Request-Id, in: header, required: true, description: 'New for each write, and the same in its retries.', schema: {type: string, pattern: '^[A-Za-z0-9_-]{1,64}$'}}
+    BaseRevision: {name: Sowatch-Base-Revision, in: header, required: true, description: 'From /v1/revision, /v1/recovery/revision or /v1/founding/revision.', schema: {type: integer}}
   responses:
     Error:
       description: >
         400 for bad input, 401 without a valid credential, 403 for the wrong role, 404 for an unknown name,
-        409 for a conflict with another write,
+        409 for a conflict with another write, 428 for a write without its two headers,
         and 503 if another tracker or a later attempt may succeed.
-      content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
+      content: {application/json: {schema: {type: object, properties: {error: {type: string}, code: {enum: [write_headers_required, already_initialized, other_founding]}}}}}
   schemas:
     Registration:
       type: object
@@ -1021,9 +1086,10 @@ components:
         slot_count: {type: integer}
         lease_count: {type: integer}
         title_count: {type: integer}
-    RestoreResult:
+    Founding:
       type: object
       properties:
+        founding_id: {type: string}
         title_count: {type: integer}
         backup_map_version: {type: integer}
         missing_map_version: {type: integer, description: "The later version that the backup's table names, or 0"}

@@ -358,19 +358,11 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  private Consumer<HttpRequest.Builder> fetchGuardHeaders(String revisionPath) throws IOException {
-    long baseRevision;
-    try {
-      baseRevision =
-          readJson(
-              sendRequest(revisionPath, request -> request.timeout(REVISION_TIMEOUT)), Long.class);
-    } catch (HttpError e) {
-      if (e.getStatus() != 404) {
-        throw e;
-      }
-      // During a rolling upgrade, a tracker of an earlier release lacks the route.
-      return _ -> {};
-    }
+  /** Returns what adds the two headers of one write, with the base at {@code revisionPath}. */
+  public Consumer<HttpRequest.Builder> fetchGuardHeaders(String revisionPath) throws IOException {
+    long baseRevision =
+        readJson(
+            sendRequest(revisionPath, request -> request.timeout(REVISION_TIMEOUT)), Long.class);
     String requestId = createRequestId();
     return request ->
         request
@@ -519,8 +511,7 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  private static <T> T readJson(HttpResponse<InputStream> response, Class<T> type)
-      throws IOException {
+  static <T> T readJson(HttpResponse<InputStream> response, Class<T> type) throws IOException {
     try (InputStream body = IdleWatchdog.guardInput(response.body(), READ_TIMEOUT)) {
       return Json.MAPPER.readValue(body, type);
     } catch (JacksonException e) {

@@ -15,7 +15,6 @@ import com.sowatch.cli.tracker.ExplainCommand;
 import com.sowatch.cli.tracker.KeysCommand;
 import com.sowatch.cli.tracker.NodeCommand;
 import com.sowatch.cli.tracker.PolicyCommand;
-import com.sowatch.cli.tracker.RestoreCommand;
 import com.sowatch.cli.tracker.ShardCommand;
 import com.sowatch.cli.tracker.StatusCommand;
 import com.sowatch.cli.tracker.TitleCommand;
@@ -68,7 +67,6 @@ public final class Main {
           NodeCommand.class,
           ShardCommand.class,
           BackupCommand.class,
-          RestoreCommand.class,
           PolicyCommand.class,
           TitleCommand.class,
           MapCommand.class,

@@ -59,7 +59,6 @@ public final class HttpCall {
   private final boolean isSecure;
   private final RequestBody requestBody;
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
-  private final long startNs = System.nanoTime();
   private String rawQuery = "";
   private Map<String, String> pathParameters = Map.of();
   private volatile @Nullable ResponseBody responseBody;
@@ -108,11 +107,6 @@ public final class HttpCall {
     } catch (SSLPeerUnverifiedException | CertificateException _) {
       return false;
     }
-  }
-
-  /** Returns the {@link System#nanoTime} at which the request's headers were read. */
-  public long getStartNs() {
-    return startNs;
   }
 
   /** Returns whether the client has closed the connection, or its own half. */
@@ -274,7 +268,8 @@ public final class HttpCall {
       setResponseHeader("Retry-After", "0");
     }
     String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
-    sendJson(HttpError.findStatus(failure), new HttpError.Body(message));
+    String code = failure instanceof HttpError error ? error.getCode() : null;
+    sendJson(HttpError.findStatus(failure), new HttpError.Body(message, code));
   }
 
   public void sendBytes(int status, String contentType, byte[] body) throws IOException {

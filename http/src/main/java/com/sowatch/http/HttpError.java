@@ -1,7 +1,9 @@
 package com.sowatch.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** An HTTP error response. A handler throws it, and the admin client rethrows it. */
 public final class HttpError extends IOException {
@@ -12,9 +14,11 @@ public final class HttpError extends IOException {
 
   private final int status;
   private final boolean isRetryable;
+  private final @Nullable String code;
 
   /** The JSON body of an error response. */
-  public record Body(String error) {}
+  public record Body(
+      String error, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String code) {}
 
   public HttpError(int status, String message) {
     this(status, message, false);
@@ -22,7 +26,13 @@ public final class HttpError extends IOException {
 
   /** {@code isRetryable} stands for the header {@code Retry-After: 0}. */
   public HttpError(int status, String message, boolean isRetryable) {
+    this(status, message, isRetryable, null);
+  }
+
+  private HttpError(
+      int status, @Nullable String message, boolean isRetryable, @Nullable String code) {
     super(message);
+    this.code = code;
     this.status = status;
     this.isRetryable = isRetryable;
   }
@@ -35,6 +45,17 @@ public final class HttpError extends IOException {
       case InterruptedException _, InterruptedIOException _ -> 503;
       default -> 500;
     };
+  }
+
+  /**
+   * Returns this error with a {@code code}, by which programs tell it from others of its status.
+   */
+  public HttpError withCode(String newCode) {
+    return new HttpError(status, getMessage(), isRetryable, newCode);
+  }
+
+  public @Nullable String getCode() {
+    return code;
   }
 
   public int getStatus() {

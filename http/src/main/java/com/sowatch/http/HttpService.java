@@ -173,6 +173,11 @@ public final class HttpService implements AutoCloseable {
     router.addRoute(method, pattern, access, handler);
   }
 
+  /** Runs {@code precondition} before each route that is not public. It throws to refuse a call. */
+  public void setPrecondition(Handler precondition) {
+    router.precondition = precondition;
+  }
+
   /** Returns the access of each route, by {@code "METHOD pattern"}. */
   public Map<String, Access> listRoutes() {
     return router.listRoutes();

@@ -25,6 +25,7 @@ final class Router {
 
   private final CredentialVerifier verifier;
   private final List<Route> routes = new CopyOnWriteArrayList<>();
+  volatile Handler precondition = _ -> {};
 
   private record Route(String method, List<String> pattern, Access access, Handler handler) {
     @Nullable Map<String, String> matchPath(List<String> segments) {
@@ -109,6 +110,9 @@ final class Router {
       }
       if (route.method.equals(call.getMethod())) {
         checkAccess(call, route.access);
+        if (route.access != Access.PUBLIC) {
+          precondition.handleCall(call);
+        }
         call.setPathParameters(parameters);
         try {
           route.handler.handleCall(call);

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.admin.ClusterStatus;
+import com.sowatch.admin.Founding;
+import com.sowatch.admin.FoundingClient;
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Arguments;
@@ -41,6 +43,9 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration CREDENTIAL_VALIDITY = Duration.ofDays(365);
 
   private static final String KEY_FILE_NAME = "cluster.keys";
+
+  /** Exists from the creation of the directory's keys until its cluster is founded. */
+  private static final String UNFOUNDED_FILE_NAME = "unfounded";
 
   private final Settings settings;
   private final IntFunction<Map<String, Object>> extraConfig;
@@ -137,6 +142,7 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     try {
       cluster.startFounders();
+      cluster.foundAtFirstStart();
       cluster.waitUntilReady();
     } catch (IOException | InterruptedException | RuntimeException e) {
       cluster.close();
@@ -214,6 +220,21 @@ public final class LocalCluster implements AutoCloseable {
     return process;
   }
 
+  /** Founds a cluster on empty trackers, from {@code backup} if it is not null. */
+  public Founding foundCluster(@Nullable Path backup) throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + READY_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return new FoundingClient(getAdminClient()).foundCluster(backup, Duration.ofSeconds(1));
+      } catch (HttpError e) {
+        checkTrackersAlive();
+        if (e.getStatus() != 503 || System.nanoTime() - deadlineNs > 0) {
+          throw e;
+        }
+      }
+    }
+  }
+
   /** Waits until every group has a leader and all replicas, and nothing is due to move. */
   public ClusterStatus waitUntilReady() throws IOException, InterruptedException {
     return waitForStatus(status -> status.areTrackersReady() && status.isBalanced());
@@ -234,11 +255,7 @@ public final class LocalCluster implements AutoCloseable {
       } catch (HttpError e) {
         lastResult = e.getMessage();
       }
-      for (LocalTracker tracker : trackers) {
-        if (tracker.isStarted()) {
-          tracker.getProcess().checkAlive();
-        }
-      }
+      checkTrackersAlive();
       if (System.nanoTime() - deadlineNs > 0) {
         throw new IOException(
             "the cluster in %s did not reach the expected state within %d s: %s"
@@ -258,12 +275,32 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  private void checkTrackersAlive() throws IOException {
+    for (LocalTracker tracker : trackers) {
+      if (tracker.isStarted()) {
+        tracker.getProcess().checkAlive();
+      }
+    }
+  }
+
   private Path getPortsFile() {
     return settings.directory.resolve("ports");
   }
 
+  /** Empty trackers do not show a first start: their data may have been lost. */
+  private void foundAtFirstStart() throws IOException, InterruptedException {
+    Path marker = settings.directory.resolve(UNFOUNDED_FILE_NAME);
+    if (Files.exists(marker)) {
+      foundCluster(null);
+      Files.delete(marker);
+    }
+  }
+
   private void startFounders() throws IOException {
     Files.createDirectories(settings.directory);
+    if (!Files.exists(getKeyFile())) {
+      Files.write(settings.directory.resolve(UNFOUNDED_FILE_NAME), new byte[0]);
+    }
     SecretFiles.writeSecret(getKeyFile(), keyRing.toText());
     SecretFiles.writeSecret(getCredentialFile(), credential);
     Map<Integer, Endpoint> seeds = new TreeMap<>();

@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
 
 /** Hosts one node's replicas of many Raft groups. Methods may be called from any thread. */
 public final class ReplicationHost implements AutoCloseable {
@@ -73,9 +72,14 @@ public final class ReplicationHost implements AutoCloseable {
     context.transport().getFoundingGuard().setFoundingId(foundingId);
   }
 
-  /** Returns a node with another founding id that has recently called this one, or null. */
-  public @Nullable Integer findConflictingNodeId() {
-    return context.transport().getFoundingGuard().findConflictingNodeId();
+  /** Returns the nodes with another founding id that have recently met this one. */
+  public List<Integer> listOtherFoundingNodeIds() {
+    return context.transport().getFoundingGuard().listConflictingNodeIds();
+  }
+
+  /** Returns the groups of which the data directory has, or had, a replica. */
+  public Set<String> listStoredGroupIds() {
+    return dataDirectory.listGroupIds();
   }
 
   public Messenger getMessenger() {

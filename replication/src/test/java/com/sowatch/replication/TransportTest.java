@@ -132,7 +132,7 @@ class TransportTest {
     hosts.getLast().setFoundingId("second");
 
     assertFails(client.sendRequest(2, "echo", REQUEST, TIMEOUT), "found protocol 1, cluster test2");
-    assertThat(hosts.getLast().findConflictingNodeId()).isNull();
+    assertThat(hosts.getLast().listOtherFoundingNodeIds()).isEmpty();
   }
 
   @Test

@@ -24,8 +24,11 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Runs a whole cluster on this machine. */
-@Command(name = "cluster", description = "Run a whole cluster on this machine.")
+/** Founds a cluster, or runs a whole one on this machine. */
+@Command(
+    name = "cluster",
+    description = "Found a cluster, or run a whole one on this machine.",
+    subcommands = ClusterInitCommand.class)
 public final class ClusterCommand {
   private static final int SERVER_SLOT_COUNT = 100;
   private static final int MAX_SERVER_COUNT = 64;

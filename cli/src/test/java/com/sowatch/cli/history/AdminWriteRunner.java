@@ -88,7 +88,7 @@ final class AdminWriteRunner {
       var run = new AdminWriteRunner(Path.of(arguments[0]), Long.parseLong(arguments[1]));
       run.runClients();
       run.checkTitleFiles();
-      run.checkLateRestore();
+      run.checkLateInit();
       System.exit(0);
     } catch (Exception | AssertionError e) {
       e.printStackTrace(System.out);
@@ -254,14 +254,19 @@ final class AdminWriteRunner {
     }
   }
 
-  /** A restore's subject is everything, so it runs alone. */
-  private void checkLateRestore() throws IOException {
+  /** A founding's subject is everything, so it runs alone. */
+  private void checkLateInit() throws Exception {
     Path backup = cluster.getDirectory().resolve("backup.zip");
     runner.runCommand("backup", backup);
+    cluster.getTrackers().forEach(LocalTracker::kill);
+    for (LocalTracker tracker : cluster.getTrackers()) {
+      tracker.emptyDisk();
+      tracker.start();
+    }
     proxies.forEach(proxy -> proxy.timeout = TIMEOUT);
     setFaults(() -> Fault.NONE);
     proxies.getFirst().faults = () -> Fault.DELAYED_REQUEST;
-    tryThroughProxies("restore", backup, "--yes");
+    assertThat(tryThroughProxies("cluster", "init", "--from", backup)).isZero();
     runner.runCommand("policy", "server-price", 0.005);
     awaitIdleProxies();
     assertThat(

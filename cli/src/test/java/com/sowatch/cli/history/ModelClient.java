@@ -2,6 +2,7 @@ package com.sowatch.cli.history;
 
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.cli.history.WriteModel.Write;
 import com.sowatch.protocol.Json;
@@ -96,9 +97,19 @@ final class ModelClient {
   private boolean trySendWrite(List<Object> request) {
     String method = request.getFirst().toString();
     if (method.matches("[A-Z]+")) {
-      // Without the request id's headers, only a tracker can tell that a request is late.
+      String base = findResponse(selectTracker(), "GET", "/v1/revision", "");
       Object body = request.size() > 2 ? request.get(2) : "";
-      return findResponse(selectTracker(), method, request.get(1).toString(), body) != null;
+      return base != null
+          && findResponse(
+                  selectTracker(),
+                  method,
+                  request.get(1).toString(),
+                  body,
+                  AdminClient.REQUEST_ID_HEADER,
+                  AdminClient.createRequestId(),
+                  AdminClient.BASE_REVISION_HEADER,
+                  base)
+              != null;
     }
     Collections.shuffle(proxyUrls, random);
     return new CommandRunner(proxyUrls, credentialFile, null).tryCommand(request.toArray()).status()
@@ -121,18 +132,20 @@ final class ModelClient {
   }
 
   /** Returns null unless the status is 200. */
-  private String findResponse(URI url, String method, String path, Object body) {
+  private String findResponse(URI url, String method, String path, Object body, String... headers) {
     try {
+      HttpRequest.Builder request =
+          HttpRequest.newBuilder(url.resolve(path))
+              .timeout(FaultyProxy.TIMEOUT)
+              .header("Authorization", "Bearer " + Files.readString(credentialFile).strip())
+              .method(
+                  method,
+                  HttpRequest.BodyPublishers.ofString(body.equals("") ? "" : Json.toText(body)));
+      if (headers.length > 0) {
+        request.headers(headers);
+      }
       HttpResponse<String> response =
-          HTTP.send(
-              HttpRequest.newBuilder(url.resolve(path))
-                  .timeout(FaultyProxy.TIMEOUT)
-                  .header("Authorization", "Bearer " + Files.readString(credentialFile).strip())
-                  .method(
-                      method,
-                      HttpRequest.BodyPublishers.ofString(body.equals("") ? "" : Json.toText(body)))
-                  .build(),
-              HttpResponse.BodyHandlers.ofString());
+          HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
       if (response.statusCode() == 500) {
         throw new AssertionError(method + " " + path + " gave status 500: " + response.body());
       }

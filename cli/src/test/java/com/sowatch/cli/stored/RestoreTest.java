@@ -35,7 +35,8 @@ class RestoreTest {
     long lastMapVersion;
     int lastTitleId;
     try (var cluster = startEmptyCluster()) {
-      assertThat(cluster.runner.runCommand("restore", directory.resolve("backup")))
+      assertThat(
+              cluster.runner.runCommand("cluster", "init", "--from", directory.resolve("backup")))
           .contains("restored 3 titles");
       checkRestoredState(cluster);
       policy = cluster.runner.runCommand("policy", "show");
@@ -43,7 +44,8 @@ class RestoreTest {
       cluster.runner.runCommand("backup", archive);
 
       assertThat(cluster.runner.tryCommand("backup", archive).errors()).contains("already exists");
-      assertThat(cluster.runner.tryCommand("restore", archive).errors()).contains("--yes");
+      assertThat(cluster.runner.tryCommand("cluster", "init", "--from", archive).errors())
+          .contains("already initialized");
       var maps = new MapClient(cluster.client);
       lastMapVersion = maps.removeFeed("acme", MapClient.ChangeOptions.NONE).version();
       lastTitleId = cluster.client.registerTitle(createRegistration("later")).title().id();
@@ -54,7 +56,7 @@ class RestoreTest {
 
     try (var cluster = startEmptyCluster()) {
       checkDamagedArchivesAreRefused(cluster, archive);
-      cluster.runner.runCommand("restore", archive);
+      cluster.runner.runCommand("cluster", "init", "--from", archive);
 
       checkRestoredState(cluster);
       assertThat(cluster.runner.runCommand("policy", "show").lines())
@@ -68,24 +70,21 @@ class RestoreTest {
   }
 
   @Test
-  void restoreKeepsALaterWithdrawalAndRefusesAnotherCatalogue() throws Exception {
+  void clusterOfAnEarlierReleaseNeedsNoInitAndRefusesIt() throws Exception {
     try (var cluster = new ReleasedCluster(directory)) {
       cluster.startTrackers();
       cluster.waitUntilReady();
       cluster.runner.runCommand("policy", "withdraw-title", "series");
 
-      cluster.runner.runCommand("restore", directory.resolve("backup"), "--yes");
-
+      assertThat(
+              cluster
+                  .runner
+                  .tryCommand("cluster", "init", "--from", directory.resolve("backup"))
+                  .errors())
+          .contains("already initialized");
       assertThat(cluster.runner.runCommand("title", "list", "--withdrawn"))
           .contains("series", "recalled");
       assertThat(cluster.client.getTitle("last").title().id()).isEqualTo(4);
-    }
-    try (var cluster = startEmptyCluster()) {
-      cluster.client.registerTitle(createRegistration("other"));
-
-      assertThat(cluster.runner.tryCommand("restore", directory.resolve("backup")).errors())
-          .contains("title 0 is \"other\" here");
-      assertThat(cluster.client.listTitles()).hasSize(1);
     }
   }
 
@@ -93,7 +92,8 @@ class RestoreTest {
   void mapsThatWereCopiedBeforeTheTableAreRestored() throws Exception {
     Files.delete(directory.resolve("backup/maps/7.delta"));
     try (var cluster = startEmptyCluster()) {
-      assertThat(cluster.runner.runCommand("restore", directory.resolve("backup")))
+      assertThat(
+              cluster.runner.runCommand("cluster", "init", "--from", directory.resolve("backup")))
           .contains("restored 3 titles", "map version 6 is published", "up to version 7");
     }
   }
@@ -106,11 +106,11 @@ class RestoreTest {
     }
     var cluster = new ReleasedCluster(clusterDirectory);
     cluster.startTrackers();
-    cluster.waitUntilReady();
     return cluster;
   }
 
   private void checkRestoredState(ReleasedCluster cluster) throws IOException {
+    cluster.waitUntilReady();
     assertThat(cluster.client.getTitle("series").title().id()).isOne();
     assertThat(cluster.runner.runCommand("title", "list", "--withdrawn"))
         .contains("recalled")
@@ -131,13 +131,17 @@ class RestoreTest {
     for (byte[] content :
         List.of(Arrays.copyOf(bytes, bytes.length * 3 / 4), altered, new byte[] {1})) {
       Path file = Files.write(directory.resolve("damaged.zip"), content);
-      assertThat(cluster.runner.tryCommand("restore", file).errors())
+      assertThat(cluster.runner.tryCommand("cluster", "init", "--from", file).errors())
           .contains("the backup is unusable");
     }
     Files.delete(directory.resolve("backup/maps/6.delta"));
-    assertThat(cluster.runner.tryCommand("restore", directory.resolve("backup")).errors())
+    assertThat(
+            cluster
+                .runner
+                .tryCommand("cluster", "init", "--from", directory.resolve("backup"))
+                .errors())
         .contains("map version 7 is missing");
-    assertThat(cluster.client.listTitles()).isEmpty();
+    assertThat(cluster.runner.tryCommand("status").errors()).contains("cluster init");
   }
 
   private static TitleRegistration createRegistration(String name) {

@@ -84,9 +84,8 @@ class SecondReleaseDataTest {
     }
     try (var cluster = new ReleasedCluster(directory)) {
       cluster.startTrackers();
-      cluster.waitUntilReady();
 
-      cluster.runner.runCommand("restore", directory.resolve("backup.zip"));
+      cluster.runner.runCommand("cluster", "init", "--from", directory.resolve("backup.zip"));
 
       checkRecords(
           cluster.client.listTitleRecords(),

@@ -5,6 +5,7 @@ import static com.sowatch.cli.CommandRunner.tryLocal;
 import static com.sowatch.cli.tracker.ControlFailureTest.createRegistration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
@@ -19,6 +20,7 @@ import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SecretFiles;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -254,10 +257,14 @@ class AdminApiTest {
   private static void assertStatus(
       AdminClient client, String route, String body, int expectedStatus) {
     String[] parts = route.split(" ");
+    Consumer<HttpRequest.Builder> headers =
+        assertDoesNotThrow(() -> single.client.fetchGuardHeaders("/v1/revision"));
     assertThatThrownBy(
             () ->
                 client.sendRequest(
-                    parts[1], request -> request.method(parts[0], BodyPublishers.ofString(body))),
+                    parts[1],
+                    headers.andThen(
+                        request -> request.method(parts[0], BodyPublishers.ofString(body)))),
             "%s %s",
             route,
             body)

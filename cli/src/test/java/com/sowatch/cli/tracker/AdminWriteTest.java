@@ -2,8 +2,8 @@ package com.sowatch.cli.tracker;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.ClusterStatus;
@@ -11,8 +11,7 @@ import com.sowatch.cli.CommandRunner;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
-import com.sowatch.testing.ExpectedFailure;
-import com.sowatch.tracker.admin.BackupRoutes;
+import com.sowatch.launcher.Directories;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -38,6 +37,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The guards of the admin API's writes, on a real tracker. */
@@ -83,20 +83,13 @@ class AdminWriteTest {
   }
 
   @Test
-  void delayedRequestOfAClientThatHasClosedDoesNotDeleteALaterTitle() throws IOException {
-    single.client.registerTitle(ControlFailureTest.createRegistration("series"));
-    // The registration must precede the tracker's latest sample of its revision.
-    await().pollDelay(Duration.ofMillis(200)).until(() -> true);
-    assertThat(sendAndClose("DELETE /v1/titles/series", "")).contains(" 503 ");
-    assertThat(single.client.getTitle("series").name()).isEqualTo("series");
-  }
-
-  @Test
   void recoveryOfAClientThatHasClosedStartsNoEpoch() throws IOException {
-    long epoch = single.client.getJson("/v1/revision", Long.class) >>> 32;
+    long routingVersion = single.client.getDirectory().routingVersion();
 
     assertThat(sendAndClose("POST /v1/recovery", "{\"lost_node_ids\": []}")).contains(" 503 ");
-    assertThat(single.client.getJson("/v1/revision", Long.class) >>> 32).isEqualTo(epoch);
+
+    assertThat(single.client.getDirectory().routingVersion() >>> 32)
+        .isEqualTo(routingVersion >>> 32);
   }
 
   @Test
@@ -131,9 +124,8 @@ class AdminWriteTest {
                 "/v1/recovery",
                 request -> {
                   request.POST(BodyPublishers.ofString("{\"lost_node_ids\": []}"));
-                  if (baseText.get() != null) {
-                    request.header(AdminClient.BASE_REVISION_HEADER, baseText.get());
-                  }
+                  request.header(AdminClient.REQUEST_ID_HEADER, "delayed");
+                  request.header(AdminClient.BASE_REVISION_HEADER, baseText.get());
                 }))
         .hasMessageContaining("has changed since this recovery");
   }
@@ -147,7 +139,8 @@ class AdminWriteTest {
         Files.createSymbolicLink(
             directory.resolve("data/.restore-staging"), otherDirectory.resolve("missing"));
     try {
-      assertThat(single.runner.tryCommand("restore", backup, "--yes").errors())
+      assertThat(
+              single.runner.tryCommand("cluster", "init", "--timeout=0", "--from", backup).errors())
           .contains("no tracker could answer", "tracker 1 cannot store the backup");
     } finally {
       Files.delete(link);
@@ -158,8 +151,13 @@ class AdminWriteTest {
     URI url = single.settings.urls().getFirst();
     String credential = Files.readString(single.runner.credentialFile()).strip();
     String request =
-        "%s HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-            .formatted(route, credential, body.length(), body);
+        "%s HTTP/1.0\r\nAuthorization: Bearer %s\r\nSowatch-Request-Id: closed\r\nSowatch-Base-Revision: %d\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(
+                route,
+                credential,
+                single.client.getJson("/v1/recovery/revision", Long.class),
+                body.length(),
+                body);
     try (var socket = new Socket(url.getHost(), url.getPort())) {
       socket.getOutputStream().write(request.getBytes(US_ASCII));
       socket.shutdownOutput();
@@ -168,14 +166,16 @@ class AdminWriteTest {
   }
 
   @Test
-  @ExpectedFailure("plain-write-delay")
   void plainRequestThatAProxyDelayedDoesNotReverseALaterOne() throws IOException {
     String path = "/v1/policy/server-price";
     // The test is the proxy: it holds this request until the later one is acknowledged.
     BodyPublisher delayed = BodyPublishers.ofString("{\"server_price\": 5}");
     single.runner.runCommand("policy", "server-price", 4);
 
-    single.client.sendRequest(path, request -> request.PUT(delayed)).body().close();
+    assertThatIOException()
+        .isThrownBy(() -> single.client.sendRequest(path, request -> request.PUT(delayed)))
+        .withMessageContainingAll(
+            "Sowatch-Request-Id", "Sowatch-Base-Revision", "GET /v1/revision");
 
     assertThat(single.client.getJson("/v1/policy", JsonNode.class).path("server_price").asInt())
         .isEqualTo(4);
@@ -202,21 +202,56 @@ class AdminWriteTest {
   }
 
   @Test
-  void restoreKeepsAPinnedSplitAndIsRefusedAfterALaterWrite(@TempDir Path otherDirectory)
-      throws Exception {
+  void restoreKeepsAPinnedSplit(@TempDir Path otherDirectory) throws Exception {
     single.runner.runCommand("title", "split", "film", "--partitions", 2);
     Path backup = directory.resolve("backup.zip");
     single.runner.runCommand("backup", backup);
-    long baseRevision = single.client.getJson("/v1/revision", Long.class);
-    single.runner.runCommand("policy", "server-price", 2);
 
-    assertConflict(
-        "POST", "/v1/restore?overwrite=true", BodyPublishers.ofFile(backup), baseRevision);
-    try (var other = new SingleTracker(otherDirectory, false)) {
-      other.runner.runCommand("restore", backup);
+    try (var other = SingleTracker.startUnfounded(otherDirectory)) {
+      other.runner.runCommand("cluster", "init", "--from", backup);
+
       assertThat(other.client.getStatus().hotTitles())
           .extracting(ClusterStatus.HotTitle::partitionCount)
           .containsExactly(2);
+    }
+  }
+
+  /** In both cases the new history reaches the request's revision, and has no later write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requestOfALostHistoryDoesNotReverseALaterWrite(
+      boolean isRollback, @TempDir Path otherDirectory) throws Exception {
+    try (var other = new SingleTracker(otherDirectory, false)) {
+      other.stopTracker();
+      Directories.copyTree(otherDirectory.resolve("data"), otherDirectory.resolve("saved"));
+      other.startTracker();
+      other.waitUntilReady();
+      for (int percent = 1; percent <= 20; percent++) {
+        other.runner.runCommand("policy", "copy-budget", percent);
+      }
+      var delayed =
+          other
+              .client
+              .fetchGuardHeaders("/v1/revision")
+              .andThen(request -> request.PUT(BodyPublishers.ofString("{\"server_price\": 5}")));
+      if (isRollback) {
+        other.stopTracker();
+        Directories.copyTree(otherDirectory.resolve("saved"), otherDirectory.resolve("data"));
+        other.startTracker();
+      } else {
+        other.emptyDisk();
+        other.foundCluster();
+      }
+      other.waitUntilReady();
+      other.runner.runCommand("policy", "server-price", 4);
+      for (int percent = 1; percent <= 40; percent++) {
+        other.runner.runCommand("policy", "copy-budget", percent);
+      }
+
+      assertThatIOException()
+          .isThrownBy(() -> other.client.sendRequest("/v1/policy/server-price", delayed))
+          .withMessageContaining("not in this cluster's recent history");
+      assertThat(other.runner.runCommand("policy", "show")).contains("server_price: 4");
     }
   }
 
@@ -225,18 +260,10 @@ class AdminWriteTest {
       throws Exception {
     Path backup = otherDirectory.resolve("backup.zip");
     single.runner.runCommand("backup", backup);
-    BodyPublisher body = BodyPublishers.ofFile(backup);
     Duration clientTime = Duration.ofMillis(System.currentTimeMillis()).plusDays(2);
 
-    try (var other = new SingleTracker(otherDirectory, false)) {
-      other
-          .client
-          .sendWrite(
-              "/v1/restore",
-              request ->
-                  request.POST(body).header(BackupRoutes.TIME_HEADER, "" + clientTime.toMillis()))
-          .body()
-          .close();
+    try (var other = SingleTracker.startUnfounded(otherDirectory)) {
+      VersionTimeTest.foundCluster(other, backup, clientTime.toMillis());
 
       assertThat(new MapClient(other.client).getActiveVersion().version())
           .isEqualTo(clientTime.toMillis());

@@ -77,6 +77,7 @@ class ControlFailureTest {
                     "/v1/recovery",
                     request ->
                         request
+                            .header(AdminClient.REQUEST_ID_HEADER, AdminClient.createRequestId())
                             .header(AdminClient.BASE_REVISION_HEADER, Long.toString(earlyRevision))
                             .POST(BodyPublishers.ofString("{\"lost_node_ids\": [1, 2]}"))))
         .hasMessageContaining("has changed since this recovery");
@@ -160,7 +161,14 @@ class ControlFailureTest {
   static void assertRecoveryIsUnavailable(LocalCluster cluster) {
     var body = BodyPublishers.ofString("{\"lost_node_ids\": [1, 2]}");
     assertThatThrownBy(() ->
-            cluster.getAdminClient().sendRequest("/v1/recovery", request -> request.POST(body)))
+            cluster
+                .getAdminClient()
+                .sendRequest(
+                    "/v1/recovery",
+                    cluster
+                        .getAdminClient()
+                        .fetchGuardHeaders("/v1/recovery/revision")
+                        .andThen(request -> request.POST(body))))
         .hasMessageContaining("does not answer")
         .isInstanceOfSatisfying(
             HttpError.class, error -> assertThat(error.getStatus()).isEqualTo(503));

@@ -31,7 +31,8 @@ class DiskFailureTest {
           .withMessageContaining("cannot write to data_directory");
       Path backup = directory.resolve("backup.zip");
       single.runner.runCommand("backup", backup);
-      assertThat(single.runner.tryCommand("restore", backup).errors())
+      assertThat(
+              single.runner.tryCommand("cluster", "init", "--timeout=0", "--from", backup).errors())
           .contains("cannot write to data_directory");
     }
   }

@@ -124,7 +124,7 @@ class MapWriteTest {
 
       // The former race was lost by about every second restore.
       for (int count = 0; count < 5; count++) {
-        single.runner.runCommand("restore", "--yes", backup);
+        single.restoreBackup(backup);
         awaitExternalCost(52);
       }
     } finally {

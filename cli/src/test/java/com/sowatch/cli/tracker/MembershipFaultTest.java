@@ -1,6 +1,5 @@
 package com.sowatch.cli.tracker;
 
-import static com.sowatch.cli.tracker.ControlFailureTest.createRegistration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
@@ -12,6 +11,7 @@ import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Faults during foundings and recoveries, on real processes. */
+/** Faults during recoveries, on real processes. */
 @Timeout(300)
 class MembershipFaultTest {
 
@@ -43,22 +43,6 @@ class MembershipFaultTest {
   @AfterEach
   void stopCluster() throws IOException {
     cluster.close();
-  }
-
-  @Test
-  @Execution(ExecutionMode.CONCURRENT)
-  void secondFoundingIsReportedAndRefusesWrites() throws Exception {
-    cluster.getAdminClient().registerTitle(createRegistration("first"));
-    addFourthTracker();
-    restartFoundersEmpty();
-    cluster.waitUntilReady();
-
-    cluster.getTracker(4).start();
-
-    cluster.waitForStatus(
-        s -> s.nodes().stream().allMatch(node -> node.health().contains("founded twice")));
-    assertThatIOException()
-        .isThrownBy(() -> cluster.getAdminClient().registerTitle(createRegistration("second")));
   }
 
   @Test
@@ -140,11 +124,13 @@ class MembershipFaultTest {
     List<LocalTracker> voters = cluster.getTrackers().subList(0, 3);
     List<LocalTracker> lost = voters.stream().filter(each -> !each.equals(survivor)).toList();
     try (AdminClient client = createClient(survivor)) {
+      var headers = client.fetchGuardHeaders("/v1/revision");
+      var body = HttpRequest.BodyPublishers.ofString("{\"server_price\": 7}");
       lost.forEach(LocalTracker::kill);
       assertThatIOException()
           .isThrownBy(() ->
-              client.sendUnguardedJson(
-                  "PUT", "/v1/policy/server-price", Map.of("server_price", 7), Map.class));
+              client.sendRequest(
+                  "/v1/policy/server-price", headers.andThen(request -> request.PUT(body))));
     }
     survivor.kill();
     survivor.saveDisk();
@@ -214,14 +200,5 @@ class MembershipFaultTest {
             && s.areTrackersReady()
             && s.isBalanced()
             && s.nodes().stream().allMatch(node -> node.health().equals("ready")));
-  }
-
-  private void restartFoundersEmpty() throws Exception {
-    cluster.getTracker(4).stop();
-    cluster.getTrackers().forEach(LocalTracker::kill);
-    for (LocalTracker tracker : cluster.getTrackers().subList(0, 3)) {
-      tracker.emptyDisk();
-      tracker.start();
-    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import com.sowatch.admin.AdminClient;
 import com.sowatch.protocol.Json;
 import java.io.IOException;
 import java.net.URI;
@@ -90,13 +91,27 @@ final class OpenApiChecker {
     if (body.length > 0 && operation.at("/requestBody/content").has(JSON)) {
       checkBody(request, operation.at("/requestBody/content"), JSON, body);
     }
+    HttpRequest.Builder builder =
+        HttpRequest.newBuilder(URI.create(baseUrl + target))
+            .header("Authorization", "Bearer " + credential)
+            .method(words[0], HttpRequest.BodyPublishers.ofByteArray(body));
+    if (operation.path("parameters").toString().contains("BaseRevision")) {
+      if (!request.contains("dry_run=true")) {
+        checkHeadersAreRequired(request, builder);
+      }
+      String basePath = path.matches("/v1/(recovery|founding)") ? path : "/v1";
+      byte[] base =
+          sendRequest(baseUrl, credential, "GET " + basePath + "/revision", new byte[0], 200);
+      builder
+          .header(AdminClient.REQUEST_ID_HEADER, AdminClient.createRequestId())
+          .header(AdminClient.BASE_REVISION_HEADER, new String(base, UTF_8));
+    } else if (!words[0].equals("GET")
+        && !operation.has("x-access")
+        && !path.equals("/v1/exchange")) {
+      problems.add(request + ": an operator's write has no headers");
+    }
     HttpResponse<byte[]> response =
-        HTTP.send(
-            HttpRequest.newBuilder(URI.create(baseUrl + target))
-                .header("Authorization", "Bearer " + credential)
-                .method(words[0], HttpRequest.BodyPublishers.ofByteArray(body))
-                .build(),
-            HttpResponse.BodyHandlers.ofByteArray());
+        HTTP.send(builder.build(), HttpResponse.BodyHandlers.ofByteArray());
     assertThat(response.statusCode())
         .as("%s: %s", request, new String(response.body(), UTF_8))
         .isEqualTo(expectedStatus);
@@ -110,6 +125,16 @@ final class OpenApiChecker {
         response.headers().firstValue("Content-Type").orElseThrow().split(";", -1)[0],
         response.body());
     return response.body();
+  }
+
+  private void checkHeadersAreRequired(String request, HttpRequest.Builder builder)
+      throws IOException, InterruptedException {
+    HttpResponse<byte[]> response =
+        HTTP.send(builder.build(), HttpResponse.BodyHandlers.ofByteArray());
+    assertThat(response.statusCode()).as("%s without headers", request).isEqualTo(428);
+    assertThat(Json.MAPPER.readTree(response.body()).path("code").asString())
+        .isEqualTo("write_headers_required");
+    checkBody(request, document.at("/components/responses/Error/content"), JSON, response.body());
   }
 
   private void checkQuery(String request, URI target, JsonNode operation) {

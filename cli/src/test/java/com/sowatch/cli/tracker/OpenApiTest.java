@@ -90,7 +90,7 @@ class OpenApiTest {
             TrackerConfig.ROLE,
             TrackerConfig.class,
             Map.of("SOWATCH_TRACKER_EXCHANGE_ADDRESS", address.toString()));
-    resources.push(Tracker.start(config));
+    single.tracker = Tracker.start(config);
     single.waitUntilReady();
     keyRing = KeyRing.parse(Files.readString(single.getKeyFile()));
     Path video = Files.write(directory.resolve("film"), new byte[1_000]);
@@ -340,11 +340,13 @@ class OpenApiTest {
     callRoute("PUT /v1/shard-count", "{'shard_count':2}");
     callRoute("POST /v1/catalogue/version-time", "{'time_ms':1,'signature':''}");
     callRoute("POST /v1/recovery", "{'lost_node_ids':[]}");
+    byte[] backup = callRoute("GET /v1/backup", "");
+    single.emptyDisk();
     checker.sendRequest(
         single.settings.urls().getFirst().toString(),
         readCredential(),
-        "POST /v1/restore?overwrite=true",
-        callRoute("GET /v1/backup", ""),
+        "POST /v1/founding",
+        backup,
         200);
   }
 

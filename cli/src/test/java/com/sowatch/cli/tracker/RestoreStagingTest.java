@@ -20,7 +20,7 @@ class RestoreStagingTest {
       Path backup = Files.createDirectory(directory.resolve("data/restore")).resolve("backup.zip");
       single.runner.runCommand("backup", backup);
 
-      single.runner.runCommand("restore", backup, "--yes");
+      single.runner.tryCommand("cluster", "init", "--from", backup);
 
       assertThat(backup).exists();
     }
@@ -51,7 +51,7 @@ class RestoreStagingTest {
         Files.copy(archive.getPath("control-table.gz"), copy.resolve("control-table.gz"));
       }
 
-      assertThat(single.runner.runCommand("restore", copy, "--yes"))
+      assertThat(single.restoreBackup(copy))
           .contains("map version " + committedVersion + " is published")
           .doesNotContain("copied before");
     }

@@ -171,6 +171,7 @@ class ReusedNameTest {
     single.stopTracker();
     Files.move(single.directory.resolve("data"), single.directory.resolve("lost"));
     single.startTracker();
+    single.foundCluster();
     single.waitUntilReady();
     var episode = single.client.registerTitle(ControlFailureTest.createRegistration("episode"));
     assertThat(episode.title().id()).isZero();

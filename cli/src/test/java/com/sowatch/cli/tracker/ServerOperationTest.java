@@ -49,6 +49,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,7 +120,7 @@ class ServerOperationTest {
   @Execution(ExecutionMode.CONCURRENT)
   void serverRegistersWithTrackersOnOtherDatagramAddresses() throws Exception {
     single.stopTracker();
-    startEmptyTracker(ports.getAddress(1));
+    foundNewCluster(ports.getAddress(1));
     publishFilm();
 
     InetAddress viewer = InetAddress.getLoopbackAddress();
@@ -383,8 +384,7 @@ class ServerOperationTest {
         keyFile,
         "--output",
         directory.resolve("operator.credential"));
-    startEmptyTracker(ports.getAddress(1));
-    single.runner.runCommand("restore", backup, "--yes");
+    foundNewCluster(ports.getAddress(1), "--from", backup);
     resources.push(roles.startServer("health_address: " + ports.getAddress(0)));
     awaitReadiness("\"ready\"");
 
@@ -404,7 +404,7 @@ class ServerOperationTest {
     publishFilm();
     Path backup = directory.resolve("backup.zip");
     single.runner.runCommand("backup", backup);
-    single.runner.runCommand("restore", backup, "--yes");
+    single.restoreBackup(backup);
 
     single.runner.runCommand(
         "publish",
@@ -486,8 +486,7 @@ class ServerOperationTest {
           }
         });
     single.stopTracker();
-    startEmptyTracker(ports.getAddress(1));
-    single.runner.runCommand("restore", backup, "--yes");
+    foundNewCluster(ports.getAddress(1), "--from", backup);
     await()
         .atMost(TIMEOUT)
         .until(() -> !single.client.locateTitle("film", 0, viewer).servers().isEmpty());
@@ -516,25 +515,22 @@ class ServerOperationTest {
   @Execution(ExecutionMode.CONCURRENT)
   void publicationOnEmptyTrackersSkipsTheIdsOfAStoppedServer() throws Exception {
     publishFilm();
-    Path backup = directory.resolve("backup.zip");
-    single.runner.runCommand("backup", backup);
     Path content = directory.resolve("content");
     await().atMost(TIMEOUT).until(() -> CatalogueFile.findHighestRecord(content).isPresent());
     server.close();
     single.stopTracker();
-    startEmptyTracker(ports.getAddress(1));
+    foundNewCluster(ports.getAddress(1));
 
     single.runner.runCommand(
         "publish",
         Files.writeString(directory.resolve("news"), "news"),
         "--content-directory",
         content);
-    single.runner.runCommand("restore", backup);
 
-    assertThat(single.client.listTitles()).hasSize(2);
+    assertThat(single.client.getTitle("news").title().id()).isPositive();
   }
 
-  private void startEmptyTracker(Endpoint datagramAddress) throws IOException {
+  private void foundNewCluster(Endpoint datagramAddress, Object... options) throws IOException {
     Path file = directory.resolve("tracker.yaml");
     Files.writeString(
         file,
@@ -543,7 +539,9 @@ class ServerOperationTest {
             .replaceFirst("datagram_address: .*", "datagram_address: " + datagramAddress));
     single.tracker =
         Tracker.start(ConfigLoader.loadConfig(file, TrackerConfig.ROLE, TrackerConfig.class));
-    single.waitUntilReady();
+    single.runner.runCommand(
+        Stream.concat(Stream.of("cluster", "init"), Stream.of(options)).toArray());
+    await().atMost(TIMEOUT).until(() -> single.client.getStatus().areTrackersReady());
   }
 
   private void installForeignCredential() throws IOException {

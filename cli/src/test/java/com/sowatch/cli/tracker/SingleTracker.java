@@ -7,6 +7,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.launcher.Directories;
 import com.sowatch.launcher.PortBlock;
 import com.sowatch.tracker.Tracker;
 import com.sowatch.tracker.TrackerConfig;
@@ -35,6 +36,7 @@ final class SingleTracker implements AutoCloseable {
   /** Advertises {@code adminHost} to other trackers, and does not wait until it is ready. */
   SingleTracker(Path directory, boolean usesTls, String adminHost) throws Exception {
     this(directory, usesTls, adminHost, "datagram_address: 127.0.0.1:%d");
+    foundCluster();
   }
 
   static SingleTracker startDualStack(Path directory) throws Exception {
@@ -48,6 +50,7 @@ final class SingleTracker implements AutoCloseable {
             public_address: 127.0.0.1:%1$d
             alternate_address: "[::1]:%1$d"
             """);
+    tracker.foundCluster();
     tracker.waitUntilReady();
     return tracker;
   }
@@ -98,6 +101,33 @@ final class SingleTracker implements AutoCloseable {
             config.admin().createClientSettings().trustFile());
     client = createClient(Files.readString(credentialFile));
     runner = new CommandRunner(settings.urls(), credentialFile, settings.trustFile());
+  }
+
+  /** Starts the tracker on whatever data the directory has, and runs no {@code cluster init}. */
+  static SingleTracker startUnfounded(Path directory) throws Exception {
+    return new SingleTracker(directory, false, "127.0.0.1", "datagram_address: 127.0.0.1:%d");
+  }
+
+  /** Replaces the cluster by a new one, and returns the output of {@code cluster init}. */
+  String restoreBackup(Path backup) throws IOException {
+    emptyDisk();
+    String output = runner.runCommand("cluster", "init", "--from", backup);
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .ignoreExceptions()
+        .until(() -> client.getStatus().areTrackersReady());
+    return output;
+  }
+
+  /** Restarts the tracker without its data. */
+  void emptyDisk() throws IOException {
+    stopTracker();
+    Directories.deleteTree(config.dataDirectory());
+    startTracker();
+  }
+
+  void foundCluster() {
+    runner.runCommand("cluster", "init");
   }
 
   void startTracker() throws IOException {

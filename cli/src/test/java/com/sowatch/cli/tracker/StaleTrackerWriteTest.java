@@ -15,12 +15,14 @@ import com.sowatch.launcher.LocalTracker;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,7 +58,7 @@ class StaleTrackerWriteTest {
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
-  void plainSplitDoesNotApplyToAReplacedId() throws Exception {
+  void splitDoesNotApplyToAReplacedId() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalCluster.Settings(directory, 3, 2))) {
       AdminClient client = cluster.getAdminClient();
       LocalTracker stale = cluster.getTracker(3);
@@ -66,6 +68,7 @@ class StaleTrackerWriteTest {
       stale.stop();
       var successor = new TitleRegistration("film", "1".repeat(64), 5_000, 1_000, 2_000);
       client.registerTitles(new RegistrationBatch(List.of(successor), 3_600));
+      var headers = client.fetchGuardHeaders("/v1/revision");
       cluster.getTracker(1).pause();
       cluster.getTracker(2).pause();
       stale.start();
@@ -77,7 +80,7 @@ class StaleTrackerWriteTest {
                   await()
                       .atMost(TIMEOUT)
                       .ignoreException(HttpError.class)
-                      .untilAsserted(() -> sendSplit(client, url)),
+                      .untilAsserted(() -> sendSplit(client, url, headers)),
               true);
       Thread.startVirtualThread(split);
       Thread.sleep(Duration.ofSeconds(1)); // The request must arrive while the copy is stale.
@@ -98,8 +101,12 @@ class StaleTrackerWriteTest {
         .untilAsserted(() -> client.sendRequest(url, path, _ -> {}).body().close());
   }
 
-  private static void sendSplit(AdminClient client, URI url) throws IOException {
+  private static void sendSplit(AdminClient client, URI url, Consumer<HttpRequest.Builder> headers)
+      throws IOException {
     var body = BodyPublishers.ofString("{\"partition_count\": 2, \"hour_count\": 1}");
-    client.sendRequest(url, "/v1/titles/film/split", request -> request.PUT(body)).body().close();
+    client
+        .sendRequest(url, "/v1/titles/film/split", headers.andThen(request -> request.PUT(body)))
+        .body()
+        .close();
   }
 }

@@ -28,7 +28,8 @@ class StoredDataTest {
     Directories.copyTree(STORED_DIRECTORY, directory.resolve("data"));
     Directories.deleteTree(directory.resolve("data").resolve(lostName));
 
-    try (var single = new SingleTracker(directory, false)) {
+    try (var single = SingleTracker.startUnfounded(directory)) {
+      single.waitUntilReady();
       // The directory may be an old copy, so the ids that a later one can have are skipped.
       int firstId = registerTitle(single, "new");
       assertThat(firstId).isBetween(1_024, 2_048);

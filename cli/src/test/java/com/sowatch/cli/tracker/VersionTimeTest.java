@@ -3,10 +3,10 @@ package com.sowatch.cli.tracker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.admin.FoundingClient;
 import com.sowatch.server.catalogue.CatalogueFollower;
-import com.sowatch.tracker.admin.BackupRoutes;
+import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -24,31 +24,18 @@ class VersionTimeTest {
         var follower = new CatalogueFollower(single.client, null)) {
       Path backup = directory.resolve("backup.zip");
       single.runner.runCommand("backup", backup);
-      var body = BodyPublishers.ofFile(backup);
       long firstMs = System.currentTimeMillis() + 3_600_000;
-      single
-          .client
-          .sendWrite(
-              "/v1/restore",
-              request -> request.POST(body).header(BackupRoutes.TIME_HEADER, "" + firstMs))
-          .body()
-          .close();
+      single.emptyDisk();
+      foundCluster(single, backup, firstMs);
       long lostVersion =
           await()
               .atMost(TIMEOUT)
               .until(
                   () -> single.client.getDirectory().routingVersion(),
                   version -> version > firstMs);
-      single.client.registerTitle(ControlFailureTest.createRegistration("film"));
       follower.startPolling(TIMEOUT);
       await().atMost(TIMEOUT).until(follower::isCurrent);
-      single.stopTracker();
-      Files.move(directory.resolve("data"), directory.resolve("lost"));
-      single.startTracker();
-      single.waitUntilReady();
-      await().atMost(TIMEOUT).until(() -> !single.client.listTitles().isEmpty());
-
-      single.runner.runCommand("restore", backup);
+      single.restoreBackup(backup);
 
       await()
           .atMost(TIMEOUT)
@@ -58,5 +45,22 @@ class VersionTimeTest {
                 .isGreaterThan(firstMs);
           });
     }
+  }
+
+  /** Founds the cluster as a client does whose clock shows {@code timeMs}. */
+  static void foundCluster(SingleTracker single, Path backup, long timeMs) throws IOException {
+    var body = BodyPublishers.ofFile(backup);
+    single
+        .client
+        .sendRequest(
+            FoundingClient.PATH,
+            single
+                .client
+                .fetchGuardHeaders(FoundingClient.BASE_PATH)
+                .andThen(
+                    request -> request.POST(body).header(FoundingClient.TIME_HEADER, "" + timeMs)))
+        .body()
+        .close();
+    single.waitUntilReady();
   }
 }

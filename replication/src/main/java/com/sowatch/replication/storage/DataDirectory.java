@@ -5,12 +5,15 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.lang3.StringUtils;
@@ -88,6 +91,17 @@ public final class DataDirectory implements AutoCloseable {
   /** Returns whether the group is known to have existed, so that it must not be created again. */
   public boolean hasDiscardedData(String groupId) {
     return Files.exists(getDiscardMarker(groupId));
+  }
+
+  /** Includes the groups whose data was deleted or set aside. */
+  public Set<String> listGroupIds() {
+    try (Stream<Path> paths = Files.list(groupsDirectory)) {
+      return paths
+          .map(path -> StringUtils.substringBefore(path.getFileName().toString(), '.'))
+          .collect(Collectors.toSet());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Deletes the files of a stopped replica. */

@@ -39,6 +39,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Returns the text that the peer's hello must have. */
   abstract String getGreeting();
 
+  /** Returns the node id of the peer that sent {@code hello}. */
+  abstract int readPeerId(Frame hello);
+
   /** Called on the event loop for each frame other than a keepalive. */
   abstract void handleFrame(Channel channel, Frame frame);
 
@@ -94,9 +97,11 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       // Another cluster is no second founding, and handleFrame refuses its greeting.
       handleFrame(context.channel(), frame);
     } else {
-      if (frame.kind() == Frame.Kind.HELLO && this instanceof InboundConnection) {
-        guard.recordConflict(Math.toIntExact(frame.id()));
-        handleFrame(context.channel(), frame); // The response tells the client the cause.
+      if (frame.kind() == Frame.Kind.HELLO) {
+        guard.recordConflict(readPeerId(frame));
+        if (this instanceof InboundConnection) {
+          handleFrame(context.channel(), frame); // The response tells the client the cause.
+        }
       }
       closeChannel(context.channel(), FoundingGuard.REFUSAL_REASON);
     }

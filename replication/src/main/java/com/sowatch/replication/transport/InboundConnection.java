@@ -49,10 +49,15 @@ final class InboundConnection extends Connection {
   }
 
   @Override
+  int readPeerId(Frame hello) {
+    return Math.toIntExact(hello.id());
+  }
+
+  @Override
   void handleFrame(Channel channel, Frame frame) {
     if (frame.kind() == Frame.Kind.HELLO) {
       if (frame.text().equals(greeting)) {
-        senderId = Math.toIntExact(frame.id());
+        senderId = readPeerId(frame);
       }
       // The client compares the greetings too, and can name the mismatch in its log.
       writeFrame(channel, new Frame(Frame.Kind.HELLO, 0, greeting));

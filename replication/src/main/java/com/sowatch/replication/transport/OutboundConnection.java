@@ -108,6 +108,11 @@ final class OutboundConnection extends Connection {
   }
 
   @Override
+  int readPeerId(Frame hello) {
+    return nodeId;
+  }
+
+  @Override
   void handleFrame(Channel channel, Frame frame) {
     if (frame.kind() == Frame.Kind.HELLO) {
       wasEstablished = frame.text().equals(greeting);

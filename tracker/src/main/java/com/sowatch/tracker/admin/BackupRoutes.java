@@ -3,64 +3,41 @@ package com.sowatch.tracker.admin;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.primitives.Longs;
+import com.sowatch.admin.Founding;
+import com.sowatch.admin.FoundingClient;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
+import com.sowatch.tracker.control.ClusterFounder;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
-import com.sowatch.tracker.control.VersionTimes;
-import com.sowatch.tracker.control.WriteGuard;
+import com.sowatch.tracker.control.WriteHeaders;
 import com.sowatch.tracker.map.MapBackup;
 import com.sowatch.tracker.map.MapService;
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
-import java.util.zip.Deflater;
-import java.util.zip.ZipEntry;
+import java.util.stream.Stream;
 import java.util.zip.ZipException;
-import java.util.zip.ZipInputStream;
-import java.util.zip.ZipOutputStream;
 
-/**
- * Backups. One is a ZIP archive of a control table and map files, named as in a tracker's data
- * directory. Shards need none, because sources report their holdings again.
- */
+/** Takes backups, and founds a cluster, empty or from a backup. */
 public final class BackupRoutes {
-  public static final String MEDIA_TYPE = "application/zip";
-  public static final Pattern ENTRY_NAME =
-      Pattern.compile(
-          "control-table\\.gz|maps/\\d{1,18}(\\.snapshot|\\.delta|-[0-9a-f]{1,16}\\.staged)");
-
-  /** The client's Unix time in ms, which a restore uses if the tracker's clock is behind it. */
-  public static final String TIME_HEADER = "Sowatch-Time-Ms";
-
   /** Routing versions must stay below 2^53. */
   private static final long MAX_TIME_MS = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
-
-  private static final long MAX_EXTRACTED_BYTES = 8L << 30;
 
   private final ControlPlane control;
   private final MapService maps;
   private final Path stagingDirectory;
 
-  /**
-   * {@code mapVersion} is the number under which the backup's {@code backupMapVersion} is served.
-   */
-  public record RestoreResult(
-      int titleCount, long backupMapVersion, long mapVersion, long missingMapVersion) {}
-
-  /** {@code stagingDirectory} is deleted before and after each restore. */
+  /** {@code stagingDirectory} is deleted before and after each use. */
   public BackupRoutes(ControlPlane control, MapService maps, Path stagingDirectory) {
     this.control = control;
     this.maps = maps;
@@ -73,110 +50,100 @@ public final class BackupRoutes {
         "/v1/backup",
         Access.OPERATOR,
         maps.limitHandler(Routes.reportUnavailability(this::sendBackup), 4));
+    Routes.addJsonRoute(
+        http,
+        "GET",
+        FoundingClient.BASE_PATH,
+        Access.OPERATOR,
+        _ -> control.getFounder().readBase());
     http.addRoute(
         "POST",
-        "/v1/restore",
+        FoundingClient.PATH,
         Access.OPERATOR,
-        maps.limitHandler(Routes.reportUnavailability(this::restoreBackup), 1));
+        maps.limitHandler(
+            Routes.reportUnavailability(call -> call.sendJson(foundCluster(call))), 1));
+    http.setPrecondition(this::checkMembership);
+  }
+
+  /** Without this, a request to an empty tracker would wait for a control leader. */
+  private void checkMembership(HttpCall call) throws HttpError {
+    if (!control.getLayout().hasValue()
+        && Stream.of(FoundingClient.PATH, MapService.REPLICATION_PATH)
+            .noneMatch(call.getRequestTarget()::startsWith)) {
+      throw new HttpError(503, ControlPlane.UNINITIALIZED_PROBLEM);
+    }
   }
 
   private void sendBackup(HttpCall call) throws IOException, InterruptedException {
     byte[] table = ControlBackup.encodeTable(control.getStore());
     // After the table, so that it is at least the version that the table names.
     MapService.Snapshot snapshot = maps.readSnapshot();
-    var archive = new ZipOutputStream(new BufferedOutputStream(call.startStream(MEDIA_TYPE)));
-    archive.setLevel(Deflater.BEST_SPEED);
-    archive.putNextEntry(new ZipEntry(ControlBackup.FILE_NAME));
-    archive.write(table);
-    if (snapshot.version() > 0) {
-      archive.putNextEntry(
-          new ZipEntry(MapBackup.DIRECTORY_NAME + "/" + snapshot.version() + ".snapshot"));
-      snapshot.content().writeTo(archive);
-    }
-    archive.finish();
-    archive.flush();
+    BackupArchive.writeArchive(table, snapshot, call.startStream(FoundingClient.BACKUP_MEDIA_TYPE));
   }
 
-  private void restoreBackup(HttpCall call) throws IOException, InterruptedException {
-    call.checkQueryNames(List.of("overwrite"));
-    // On a hung disk the extraction would block, and the client try no other tracker.
-    String diskProblem = control.findDiskProblem();
-    if (!diskProblem.isEmpty()) {
-      discardBody(call.getRequestBody());
-      throw new HttpError(503, "tracker " + control.getNodeId() + ": " + diskProblem);
-    }
-    long clientTimeMs =
-        Routes.parseNumber(
-            TIME_HEADER,
-            Objects.requireNonNullElse(call.findRequestHeader(TIME_HEADER), "0"),
-            0,
-            MAX_TIME_MS);
-    WriteGuard guard = WriteGuard.fromCall(call, control.getStore());
+  private Founding foundCluster(HttpCall call) throws IOException, InterruptedException {
+    var body = new PushbackInputStream(new BufferedInputStream(call.getRequestBody()));
     try {
-      ControlBackup table;
-      MapBackup mapBackup;
-      extractArchive(call.getRequestBody());
+      call.checkQueryNames(List.of());
+      long base = WriteHeaders.fromCall(call, FoundingClient.BASE_PATH).base();
+      // On a hung disk the request would block, and the client try no other tracker.
+      String diskProblem = control.findDiskProblem();
+      if (!diskProblem.isEmpty()) {
+        throw new HttpError(503, "tracker " + control.getNodeId() + ": " + diskProblem);
+      }
+      int firstByte = body.read();
+      if (firstByte < 0) {
+        return control.getFounder().foundCluster(base, null);
+      }
+      body.unread(firstByte);
       try {
-        table = new ControlBackup(stagingDirectory.resolve(ControlBackup.FILE_NAME));
-        mapBackup = new MapBackup(stagingDirectory.resolve(MapBackup.DIRECTORY_NAME), table);
-      } catch (IOException e) {
-        throw describeUnusableBackup(e);
+        return control.getFounder().foundCluster(base, readBackup(body, readTimeMs(call)));
+      } finally {
+        deleteStagingDirectory();
       }
-      long nowMs =
-          Longs.max(
-              System.currentTimeMillis(),
-              clientTimeMs,
-              VersionTimes.findMinRestoreMs(control.getStore()));
-      WriteGuard laterGuard =
-          table.restoreInto(control.getStore(), guard, Routes.parseFlag(call, "overwrite"), nowMs);
-      long version = maps.restoreMaps(mapBackup, laterGuard, nowMs).version();
-      table.restoreSplits(control, laterGuard, maps.getTopology());
-      call.sendJson(
-          new RestoreResult(
-              table.getTitleCount(),
-              mapBackup.getVersion(),
-              version,
-              mapBackup.getMissingVersion()));
     } finally {
-      deleteStagingDirectory();
+      discardBody(body);
     }
   }
 
-  private void extractArchive(InputStream body) throws IOException {
-    InputStream input = new BufferedInputStream(body);
-    var archive = new ZipInputStream(input);
-    // A file that this truncates fails its checksum.
-    InputStream content = ByteStreams.limit(archive, MAX_EXTRACTED_BYTES);
+  private static long readTimeMs(HttpCall call) {
+    String text =
+        Objects.requireNonNullElse(call.findRequestHeader(FoundingClient.TIME_HEADER), "0");
+    return Routes.parseNumber(FoundingClient.TIME_HEADER, text, 0, MAX_TIME_MS);
+  }
+
+  private ClusterFounder.Backup readBackup(InputStream body, long clientTimeMs) throws IOException {
     try {
       deleteStagingDirectory();
-      Files.createDirectories(stagingDirectory.resolve(MapBackup.DIRECTORY_NAME));
-      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
-        if (ENTRY_NAME.matcher(entry.getName()).matches()) {
-          Files.copy(
-              content,
-              stagingDirectory.resolve(entry.getName()),
-              StandardCopyOption.REPLACE_EXISTING);
-        }
-      }
+      BackupArchive.extractArchive(body, stagingDirectory);
+      discardBody(body);
     } catch (ZipException | EOFException e) {
       throw describeUnusableBackup(e);
     } catch (HttpError e) {
       throw e;
     } catch (IOException e) {
       throw new HttpError(503, "tracker " + control.getNodeId() + " cannot store the backup: " + e);
-    } finally {
-      discardBody(input);
+    }
+    try {
+      var table = new ControlBackup(stagingDirectory.resolve(ControlBackup.FILE_NAME));
+      var mapBackup = new MapBackup(stagingDirectory.resolve(MapBackup.DIRECTORY_NAME), table);
+      return new ClusterFounder.Backup(
+          table,
+          (adminUrls, nowMs) -> maps.stageBackup(mapBackup, adminUrls, nowMs),
+          Math.max(System.currentTimeMillis(), clientTimeMs));
+    } catch (IOException e) {
+      throw describeUnusableBackup(e);
     }
   }
 
   /** Many clients read the response only once they have sent the whole body. */
   private static void discardBody(InputStream body) throws IOException {
-    ByteStreams.exhaust(ByteStreams.limit(body, MAX_EXTRACTED_BYTES));
+    ByteStreams.exhaust(ByteStreams.limit(body, BackupArchive.MAX_EXTRACTED_BYTES));
   }
 
   private static HttpError describeUnusableBackup(IOException cause) {
     return new HttpError(
-        400, "the backup is unusable, and nothing was restored: " + cause.getMessage());
+        400, "the backup is unusable, and no cluster was founded: " + cause.getMessage());
   }
 
   private void deleteStagingDirectory() throws IOException {

@@ -96,7 +96,8 @@ public final class CatalogueRoutes {
         "/v1/catalogue/version-time",
         Access.ACCOUNT,
         call -> VersionTimes.mergeTime(store, call.readJson(VersionTime.class), createSigner()));
-    addJsonRoute(http, "GET", "/v1/revision", Access.ACCOUNT, _ -> store.readLatestRevision());
+    addJsonRoute(
+        http, "GET", WriteGuard.BASE_PATH, Access.ACCOUNT, _ -> WriteGuard.readBase(store));
     addJsonRoute(http, "POST", "/v1/catalogue/records", Access.ACCOUNT, this::mergeRecords);
     addJsonRoute(
         http,

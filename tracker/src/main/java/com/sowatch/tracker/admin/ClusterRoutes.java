@@ -16,6 +16,7 @@ import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.NodeReport;
 import com.sowatch.tracker.control.NodeRpc;
 import com.sowatch.tracker.control.Operations;
+import com.sowatch.tracker.control.OtherFounding;
 import com.sowatch.tracker.control.Placement;
 import com.sowatch.tracker.control.RecoveryGuard;
 import com.sowatch.tracker.control.TrackerNode;
@@ -117,9 +118,9 @@ public final class ClusterRoutes {
     addJsonRoute(
         http,
         "GET",
-        "/v1/recovery/revision",
+        RecoveryGuard.BASE_PATH,
         Access.OPERATOR,
-        _ -> RecoveryGuard.findBaseRevision(control));
+        _ -> RecoveryGuard.readBase(control));
   }
 
   private ClusterStatus collectStatus() throws InterruptedException {
@@ -136,11 +137,16 @@ public final class ClusterRoutes {
       ClusterView view, FleetStatus servers, List<String> warningTexts) {
     Layout layout = view.layout();
     Map<Integer, NodeReport.LedShard> shards = view.findLedShards();
+    List<Integer> otherIds = OtherFounding.listNodeIds(view);
+    List<String> allWarnings = new ArrayList<>(warningTexts);
+    if (!otherIds.isEmpty()) {
+      allWarnings.addFirst(OtherFounding.describeContact(otherIds));
+    }
     return new ClusterStatus(
         clusterId,
         control.getNodeId(),
         control.getRoutingVersion(),
-        view.isReady() && !servers.isDegraded(),
+        view.isReady() && !servers.isDegraded() && otherIds.isEmpty(),
         view.isReady(),
         view.isBalanced(),
         layout.getMembers().stream().map(node -> describeNode(view, node)).toList(),
@@ -149,7 +155,7 @@ public final class ClusterRoutes {
             .toList(),
         findHotTitles(layout, shards.values()),
         servers.limitServers(MAX_SERVER_COUNT),
-        warningTexts);
+        allWarnings);
   }
 
   private static ClusterStatus.Node describeNode(ClusterView view, TrackerNode node) {

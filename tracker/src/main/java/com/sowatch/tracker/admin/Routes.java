@@ -44,7 +44,7 @@ final class Routes {
             store.confirmCopy();
             new Catalogue(store).adoptEarlierRelease();
           } else if (store.getValue(ControlPlane.LAYOUT_KEY) == null) {
-            throw new HttpError(503, "this tracker has no copy of the cluster's data yet");
+            throw new HttpError(503, ControlPlane.UNINITIALIZED_PROBLEM);
           }
           return handler.computeBody(call);
         });
@@ -58,7 +58,7 @@ final class Routes {
         method,
         pattern,
         Access.OPERATOR,
-        call -> handler.computeBody(call, WriteGuard.fromBriefCall(call, store)));
+        call -> handler.computeBody(call, WriteGuard.fromCall(call, store)));
   }
 
   static HttpService.Handler reportUnavailability(HttpService.Handler handler) {

@@ -71,6 +71,14 @@ final class TrackerMetrics {
     NodeReport report = control.createReport();
     addGauge(
         "ready", "1 if every local replica is in service.", report.problem().isEmpty() ? 1 : 0);
+    addGauge(
+        "initialized",
+        "1 if the tracker belongs to a cluster, 0 while it is empty.",
+        control.getLayout().hasValue() ? 1 : 0);
+    addGauge(
+        "other_founding_nodes",
+        "Trackers of another founding that are in contact with this one.",
+        report.otherFoundingNodeIds().size());
     addGauge("map_version", "The newest map version that is loaded.", report.mapVersion());
     addGauge(
         "control_revision", "The revision of the control table's copy.", report.controlRevision());

@@ -8,6 +8,7 @@ import com.sowatch.replication.ReplicationHost;
 import com.sowatch.tracker.shard.DataPlane;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -25,7 +26,9 @@ import org.slf4j.LoggerFactory;
 public final class ControlPlane implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
   public static final String LAYOUT_KEY = "layout";
-  public static final String FOUNDING_ID_KEY = TermOpening.FOUNDING_ID_KEY;
+  public static final String UNINITIALIZED_PROBLEM =
+      "this tracker is empty and has found no cluster to join; run `sowatch cluster init` for a new"
+          + " cluster, or `sowatch cluster init --from BACKUP` if every tracker was lost";
 
   static final String POLICY_KEY = "policy";
 
@@ -36,6 +39,7 @@ public final class ControlPlane implements AutoCloseable {
   private static final Duration REDIRECT_DURATION = Duration.ofSeconds(1);
 
   private final ControlSettings settings;
+  private final ReplicationHost host;
   private final DataPlane dataPlane;
   private final NodeRpc rpc;
   private final ControlStore store;
@@ -48,6 +52,7 @@ public final class ControlPlane implements AutoCloseable {
   private final Controller controller;
   private final NodeAnnouncer announcer;
   private final DuplicateIdDetector duplicates;
+  private final ClusterFounder founder;
   private final List<RepeatingTask> tasks;
   private long appliedRevision = -1;
   private volatile @Nullable RoutingTable routing;
@@ -56,11 +61,11 @@ public final class ControlPlane implements AutoCloseable {
   public ControlPlane(ControlSettings settings, ReplicationHost host, DataPlane dataPlane)
       throws IOException {
     this.settings = settings;
+    this.host = host;
     this.dataPlane = dataPlane;
     rpc = new NodeRpc(host.getMessenger());
     store = new ControlStore(settings.copyFile(), rpc, this::listContactIds);
     store.getServer().guardHost(host);
-    store.addListener(store.getServer()::publishFoundingId);
     layout = new Setting<>(store, LAYOUT_KEY, Layout.class, null);
     policy = new Setting<>(store, POLICY_KEY, ShardPolicy.class, ShardPolicy.DEFAULT);
     replicas = new LocalReplicas(getNodeId(), host, dataPlane, store.getServer(), layout, rpc);
@@ -76,9 +81,7 @@ public final class ControlPlane implements AutoCloseable {
     controller = new Controller(settings, store, layout, reporter, rpc);
     duplicates = new DuplicateIdDetector(settings.self(), rpc);
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);
-    if (settings.seedIds().size() > 1) {
-      store.getServer().guardFounding(announcer);
-    }
+    founder = new ClusterFounder(store, new Seeds(settings, store, rpc, this::findData));
     var reconciler = new RepeatingTask("reconciler", STEP_INTERVAL, this::applyState);
     store.addListener(reconciler::wakeUp);
     tasks =
@@ -94,7 +97,10 @@ public final class ControlPlane implements AutoCloseable {
   }
 
   public void start() {
-    foundControlGroup();
+    if (!layout.hasValue()) {
+      LOG.warn(UNINITIALIZED_PROBLEM);
+    }
+    resumeControlGroup();
     store.start();
     tasks.forEach(RepeatingTask::start);
   }
@@ -109,6 +115,15 @@ public final class ControlPlane implements AutoCloseable {
 
   public ControlStore getStore() {
     return store;
+  }
+
+  public ClusterFounder getFounder() {
+    return founder;
+  }
+
+  /** Returns null while this tracker is empty. */
+  public @Nullable String findFoundingId() {
+    return store.getServer().findFoundingId();
   }
 
   public NodeRpc getRpc() {
@@ -223,11 +238,29 @@ public final class ControlPlane implements AutoCloseable {
     return List.copyOf(nodeIds);
   }
 
-  private void foundControlGroup() {
-    List<Integer> founderIds = Layout.chooseControlFounders(settings.seedIds());
-    if (!layout.hasValue() && founderIds.contains(getNodeId())) {
-      replicas.foundControlGroup(founderIds);
+  /** The copy may be lost or damaged while the control group's log has the table. */
+  private void resumeControlGroup() {
+    if (!layout.hasValue() && host.listStoredGroupIds().contains(Layout.CONTROL_GROUP_ID)) {
+      List<Integer> founderIds = Layout.chooseControlFounders(settings.seedIds());
+      replicas.startControlGroup(founderIds.contains(getNodeId()) ? founderIds : List.of());
     }
+  }
+
+  /** See {@link Seeds.DataDetector}. */
+  private @Nullable String findData() throws InterruptedException {
+    boolean hasMember =
+        !layout.hasValue() && settings.seedIds().size() > 1 && announcer.awaitMember();
+    if (layout.hasValue()) {
+      return "belongs to a cluster of nodes " + layout.getValue().getMemberIds();
+    }
+    if (hasMember) {
+      return "has been called by nodes " + announcer.getAnnouncedIds() + " of a running cluster";
+    }
+    boolean isEmpty =
+        !Files.exists(settings.copyFile())
+            && host.listStoredGroupIds().isEmpty()
+            && reporter.mapVersion == 0;
+    return isEmpty ? null : "has data in " + settings.copyFile().getParent();
   }
 
   private void applyState() throws IOException {
@@ -235,7 +268,7 @@ public final class ControlPlane implements AutoCloseable {
       appliedRevision = -1;
     }
     if (!layout.hasValue()) {
-      foundControlGroup();
+      resumeControlGroup();
       return;
     }
     Setting.Revision<Layout> current = layout.getRevision();

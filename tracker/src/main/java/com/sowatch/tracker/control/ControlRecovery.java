@@ -70,6 +70,10 @@ final class ControlRecovery {
         Layout layout = Json.MAPPER.readValue(layoutText, Layout.class);
         checkFounders(layout, reports.get(nodeId));
         continuesCopy = reports.keySet().containsAll(layout.getMemberIds());
+        // A new epoch would skip title ids, only because a seed was slow to answer.
+        if (!continuesCopy && FirstTable.isUnopened(copy)) {
+          throw new ReplicationException("the founding waits for nodes " + layout.getMemberIds());
+        }
       }
     }
     server.openLeadership(copy, continuesCopy, recoveryId);

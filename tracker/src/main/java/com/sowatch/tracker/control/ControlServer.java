@@ -33,7 +33,6 @@ final class ControlServer {
       new AtomicReference<>(new CompletableFuture<>());
   private volatile @Nullable Voter voter;
   private volatile @Nullable ReplicationHost guardedHost;
-  private volatile @Nullable NodeAnnouncer announcer;
 
   /** With {@code waitsForChange}, a leader that has nothing new holds the request for a while. */
   record FetchRequest(long afterRevision, boolean waitsForChange) {}
@@ -59,11 +58,6 @@ final class ControlServer {
     publishFoundingId();
   }
 
-  /** Lets this node found a cluster only if {@code newAnnouncer} hears of no existing one. */
-  void guardFounding(NodeAnnouncer newAnnouncer) {
-    announcer = newAnnouncer;
-  }
-
   void publishFoundingId() {
     ReplicationHost host = guardedHost;
     String id = findFoundingId();
@@ -79,16 +73,7 @@ final class ControlServer {
         current == null
             ? null
             : current.machine.getTable().getEntry(TermOpening.FOUNDING_ID_KEY).value();
-    return id != null ? id : copy.getEntry(TermOpening.FOUNDING_ID_KEY).value();
-  }
-
-  /** Describes another founding because of which writes are refused, or returns an empty string. */
-  String findFoundingConflict() {
-    ReplicationHost host = guardedHost;
-    Integer nodeId = host == null ? null : host.findConflictingNodeId();
-    return nodeId == null
-        ? ""
-        : "the cluster was founded twice, and node " + nodeId + " belongs to the other founding";
+    return id != null ? id : TermOpening.findFoundingId(copy);
   }
 
   synchronized Replica startReplica(ReplicationHost host, Set<Integer> founderIds) {
@@ -136,8 +121,8 @@ final class ControlServer {
     Voter current = requireNonNull(voter);
     long term = current.machine.getLeaderTerm();
     ControlTable table = current.machine.getTable();
-    if (announcer != null && table.getRevision() == 0 && bestCopy.getRevision() == 0) {
-      announcer.checkNoMemberExists();
+    if (table.getRevision() == 0 && bestCopy.getRevision() == 0) {
+      throw new ReplicationException("no tracker that answers has a copy of the control table");
     }
     for (ControlTable.Page page :
         continuesCopy
@@ -173,10 +158,6 @@ final class ControlServer {
   }
 
   private boolean handleCommit(Transaction transaction) throws InterruptedException {
-    String conflict = findFoundingConflict();
-    if (!conflict.isEmpty()) {
-      throw new ReplicationException(conflict);
-    }
     Voter current = voter;
     if (current == null || !current.isOpen()) {
       throw new ReplicationException("not the leader of the control group");

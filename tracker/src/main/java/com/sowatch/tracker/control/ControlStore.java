@@ -43,7 +43,6 @@ public final class ControlStore implements AutoCloseable {
   private final ReentrantLock fileLock = new ReentrantLock();
   private final AtomicInteger contactIndex = new AtomicInteger();
   private final ReadBarrier barrier = new ReadBarrier();
-  private final PauseMonitor pauseMonitor = new PauseMonitor();
   private final List<RepeatingTask> tasks;
   private volatile @Nullable Long confirmationNs;
   private volatile int lastLeaderId = Replica.NO_LEADER;
@@ -56,12 +55,7 @@ public final class ControlStore implements AutoCloseable {
     private @Nullable RuntimeException refusal;
     private @Nullable Long minEpoch;
 
-    /** Whether an earlier attempt at this transaction may have committed. */
-    final boolean followsUnknownOutcome;
-
-    private Draft(boolean followsUnknownOutcome) {
-      this.followsUnknownOutcome = followsUnknownOutcome;
-    }
+    private Draft() {}
 
     /** Reads {@code key}. The transaction commits only if the value is still current then. */
     public @Nullable String getValue(String key) {
@@ -122,11 +116,7 @@ public final class ControlStore implements AutoCloseable {
         List.of(
             new RepeatingTask("control-follower", RETRY_INTERVAL, this::followLeader),
             new RepeatingTask("control-barrier", RETRY_INTERVAL, this::serveBarrier),
-            new RepeatingTask("control-saver", Duration.ofSeconds(1), this::saveCopy),
-            new RepeatingTask(
-                "pause-monitor",
-                PauseMonitor.SAMPLE_INTERVAL,
-                () -> pauseMonitor.addSample(copy.getRevision(), System.nanoTime())));
+            new RepeatingTask("control-saver", Duration.ofSeconds(1), this::saveCopy));
   }
 
   /** Returns the local copy's value, which may be behind the leader's. */
@@ -165,9 +155,8 @@ public final class ControlStore implements AutoCloseable {
     }
     try {
       String cause = "concurrent writes conflict";
-      boolean hasUnknownOutcome = false;
       do {
-        Draft draft = new Draft(hasUnknownOutcome);
+        Draft draft = new Draft();
         Supplier<T> outcome = evaluateBody(body, draft);
         int nodeId = chooseContact();
         boolean isCommitted = false;
@@ -176,10 +165,8 @@ public final class ControlStore implements AutoCloseable {
               new Transaction(
                   draft.expectedRevisions, draft.writes, draft.minEpoch != null, draft.minEpoch);
           boolean isApplied = rpc.callNode(nodeId, ControlServer.COMMIT, transaction);
-          hasUnknownOutcome |= isApplied;
           isCommitted = fetchChanges(nodeId, false) && isApplied;
         } catch (ReplicationException e) {
-          hasUnknownOutcome = true;
           cause = String.valueOf(e.getMessage());
           lastLeaderId = Replica.NO_LEADER;
           Thread.sleep(RETRY_INTERVAL);
@@ -210,7 +197,7 @@ public final class ControlStore implements AutoCloseable {
     }
   }
 
-  /** Returns the base revision for a write, and waits for the control group as a write does. */
+  /** Returns the latest revision, and waits for the control group as a write does. */
   public long readLatestRevision() throws InterruptedException {
     confirmCopy(WRITE_TIMEOUT);
     return copy.getRevision();
@@ -238,10 +225,6 @@ public final class ControlStore implements AutoCloseable {
     return barrier;
   }
 
-  PauseMonitor getPauseMonitor() {
-    return pauseMonitor;
-  }
-
   ColdStartDetector getColdStartDetector() {
     return coldStartDetector;
   }
@@ -261,6 +244,24 @@ public final class ControlStore implements AutoCloseable {
 
   ControlTable getCopy() {
     return copy;
+  }
+
+  /** Makes {@code table} the durable copy of an empty tracker. Returns false if it has one. */
+  boolean createCopy(ControlTable.Page table) throws IOException {
+    fileLock.lock();
+    try {
+      synchronized (copy) {
+        if (copy.getRevision() > 0) {
+          return false;
+        }
+        file.createTable(table);
+        server.publishFoundingId();
+      }
+    } finally {
+      fileLock.unlock();
+    }
+    listeners.forEach(Runnable::run);
+    return true;
   }
 
   /** Makes the local copy durable, if it has changed. */
@@ -368,8 +369,13 @@ public final class ControlStore implements AutoCloseable {
       throw new ReplicationException("node " + nodeId + " changed its table during a transfer");
     }
     synchronized (copy) {
+      // An empty tracker may have fetched from two foundings at once.
+      if (startRevision == 0 && copy.getRevision() > 0) {
+        return false;
+      }
       if (tableRevision > copy.getRevision()) {
         copy.applyPage(new ControlTable.Page(entries, tableRevision, tableRevision), isWhole);
+        server.publishFoundingId();
       }
     }
     listeners.forEach(Runnable::run);

@@ -43,6 +43,10 @@ final class ControlTable {
     return revision >>> EPOCH_SHIFT;
   }
 
+  static long getFirstRevision(long epoch) {
+    return epoch << EPOCH_SHIFT;
+  }
+
   synchronized long getRevision() {
     return revision;
   }

@@ -95,15 +95,12 @@ final class Controller implements AutoCloseable {
       beginTerm(reports);
     }
     if (!layout.hasValue()) {
-      if (reports.keySet().containsAll(settings.seedIds())) {
-        List<TrackerNode> founders = reports.values().stream().map(NodeReport::node).toList();
-        layout.createValue(Layout.foundCluster(founders, settings.shardCount()));
-      }
       return;
     }
     var view = new ClusterView(layout.getValue(), reports);
     leaderHints = view.findShardLeaderIds();
     nextPollMs = nowMs + POLL_INTERVAL_MS;
+    OtherFounding.recordContacts(store, view);
     advanceAddition(view, nowMs);
     // Until servers have registered, added shards must get no partition.
     ShardAddition addition = view.layout().addition();

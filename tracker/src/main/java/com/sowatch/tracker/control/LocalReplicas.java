@@ -92,8 +92,8 @@ final class LocalReplicas {
                 requireReplica(command.groupId).getLeaderId(), TRANSFER_LEADERSHIP, command));
   }
 
-  /** Starts the control group's replica on a founder that has no layout yet, unless it runs. */
-  void foundControlGroup(List<Integer> founderIds) {
+  /** Starts the control group's replica without a layout, unless it runs. */
+  void startControlGroup(List<Integer> founderIds) {
     replicas.computeIfAbsent(
         Layout.CONTROL_GROUP_ID, _ -> controlServer.startReplica(host, Set.copyOf(founderIds)));
   }

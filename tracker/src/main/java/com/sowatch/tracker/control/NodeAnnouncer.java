@@ -1,7 +1,6 @@
 package com.sowatch.tracker.control;
 
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.replication.ReplicationException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -61,12 +60,10 @@ final class NodeAnnouncer {
         _ -> relocations.values().stream().filter(this::isEffective).toArray(Relocation[]::new));
   }
 
-  /** Waits for running members to announce themselves, and throws if one has. */
-  void checkNoMemberExists() throws InterruptedException {
+  /** Gives running members time to announce themselves, and returns whether one has. */
+  boolean awaitMember() throws InterruptedException {
     TimeUnit.NANOSECONDS.sleep(startNs + FOUNDING_DELAY.toNanos() - System.nanoTime());
-    if (System.nanoTime() - announcementExpiryNs < 0) {
-      throw new ReplicationException("the cluster already exists on nodes " + getAnnouncedIds());
-    }
+    return System.nanoTime() - announcementExpiryNs < 0;
   }
 
   /** If this node is a member, calls all members, and asks the next one for addresses. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param isCopyStale see {@link StaleCopyDetector}; null from an earlier release
  * @param isDiskSlow see {@link DiskProbe#isSlow}; null from an earlier release
  * @param lateShardIds see {@link LateShardDetector}
+ * @param otherFoundingNodeIds see {@link OtherFounding}
  */
 public record NodeReport(
     TrackerNode node,
@@ -36,11 +37,13 @@ public record NodeReport(
     @Nullable Boolean isCopyStale,
     @Nullable Boolean isDiskSlow,
     Links links,
-    List<Integer> lateShardIds) {
+    List<Integer> lateShardIds,
+    List<Integer> otherFoundingNodeIds) {
   public NodeReport {
     load = Objects.requireNonNullElse(load, NodeLoad.IDLE); // Release 0.1 sends none.
     links = Objects.requireNonNullElse(links, Links.HEALTHY); // Earlier releases send neither.
     lateShardIds = Objects.requireNonNullElse(lateShardIds, List.of());
+    otherFoundingNodeIds = Objects.requireNonNullElse(otherFoundingNodeIds, List.of());
   }
 
   @Nullable ReplicaStatus findReplica(Placement group) {

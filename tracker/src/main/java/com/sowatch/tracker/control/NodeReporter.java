@@ -154,7 +154,8 @@ final class NodeReporter {
         isCopyStale(),
         diskProbe.isSlow(),
         linkProbe.getLinks(),
-        lateShardIds);
+        lateShardIds,
+        host.listOtherFoundingNodeIds());
   }
 
   private boolean isCopyStale() {
@@ -166,18 +167,17 @@ final class NodeReporter {
       return "stopping";
     }
     for (String problem :
-        List.of(
-            nodeIdProblem,
-            store.getServer().findFoundingConflict(),
-            diskProbe.findProblem(),
-            certificateProblem,
-            mapProblem)) {
+        List.of(nodeIdProblem, diskProbe.findProblem(), certificateProblem, mapProblem)) {
       if (!problem.isEmpty()) {
         return problem;
       }
     }
     if (!layout.hasValue()) {
-      return "waiting for the cluster to form";
+      return ControlPlane.UNINITIALIZED_PROBLEM;
+    }
+    List<Integer> otherIds = host.listOtherFoundingNodeIds();
+    if (!otherIds.isEmpty() && !store.isFollowingLeader()) {
+      return OtherFounding.describeContact(otherIds);
     }
     Layout current = layout.getValue();
     if (!current.getMemberIds().contains(self.id())) {

@@ -61,12 +61,7 @@ public final class Operations {
       throws InterruptedException {
     TrackerDirectory directory = control.getRouting().directory();
     Arguments.checkRange("partition_count", partitionCount, 2, directory.getShardCount());
-    TitleSplit split =
-        SplitPlanner.splitEvenly(
-            topology,
-            IntStream.range(0, partitionCount)
-                .mapToObj(rank -> directory.findShard(titleId, rank))
-                .toList());
+    TitleSplit split = planSplit(directory, titleId, partitionCount, topology);
     long untilMs = Instant.now().plus(duration).toEpochMilli();
     control
         .getLayout()
@@ -81,6 +76,15 @@ public final class Operations {
               return layout.withSplits(splits, pinsMs);
             });
     return split;
+  }
+
+  static TitleSplit planSplit(
+      TrackerDirectory directory, int titleId, int partitionCount, Topology topology) {
+    return SplitPlanner.splitEvenly(
+        topology,
+        IntStream.range(0, partitionCount)
+            .mapToObj(rank -> directory.findShard(titleId, rank))
+            .toList());
   }
 
   /**
@@ -149,7 +153,7 @@ public final class Operations {
   }
 
   /** This tracker's layout may be out of date, and there may be no leader to confirm it. */
-  private ClusterView collectLatestView() throws InterruptedException {
+  ClusterView collectLatestView() throws InterruptedException {
     ClusterView view = control.collectView();
     control
         .getStore()

@@ -1,6 +1,5 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.admin.AdminClient;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import java.io.UncheckedIOException;
@@ -10,20 +9,28 @@ import java.io.UncheckedIOException;
  * quorum.
  */
 public final class RecoveryGuard {
+  public static final String BASE_PATH = "/v1/recovery/revision";
+
   private RecoveryGuard() {}
 
-  /** Returns the revision of the latest copy on any running tracker. */
-  public static long findBaseRevision(ControlPlane control) throws InterruptedException {
-    return ControlRecovery.findMostRecent(control.collectView().reports()).controlRevision();
+  /** Returns the position of the latest copy on any running tracker. */
+  public static long readBase(ControlPlane control) throws InterruptedException {
+    var _ = new Operations(control).collectLatestView();
+    return TermHistory.computePosition(control.getStore().getCopy());
   }
 
   /** Returns the request check of {@link Operations#recoverQuorum}. */
-  public static Runnable createCheck(HttpCall call, ControlStore store) {
-    String baseText = call.findRequestHeader(AdminClient.BASE_REVISION_HEADER);
-    long baseRevision = baseText == null ? Long.MAX_VALUE : WriteGuard.parseBaseRevision(baseText);
+  public static Runnable createCheck(HttpCall call, ControlStore store) throws HttpError {
+    long base = WriteHeaders.fromCall(call, BASE_PATH).base();
     return () -> {
-      WriteGuard.checkClientWaits(call);
-      if (findConflictRevision(store) > baseRevision) {
+      // Without a quorum, no later write shows that the operator has decided otherwise.
+      if (call.isInputClosed()) {
+        throw new UncheckedIOException(
+            new HttpError(
+                503, "the client has closed its connection, so it abandoned the request"));
+      }
+      Long baseRevision = TermHistory.findRevision(store.getCopy(), base);
+      if (baseRevision == null || findConflictRevision(store) > baseRevision) {
         throw new UncheckedIOException(
             new HttpError(
                 409,

@@ -53,15 +53,13 @@ final class RoutingVersion {
         / VERSIONS_PER_MS;
   }
 
-  static void writeRestoredVersion(
-      ControlStore.Draft draft, ControlTable table, ControlTable backup, long nowMs) {
-    ControlTable.Entry layout = draft.getEntry(ControlPlane.LAYOUT_KEY);
-    long knownVersion =
-        Math.max(
-            fromLayoutRevision(table, layout.revision()),
-            fromLayoutRevision(backup, backup.getRevision()));
-    long version = Math.max(knownVersion + MARGIN, nowMs * VERSIONS_PER_MS);
-    draft.putValue(BASE_KEY, Long.toString(version));
-    draft.putValue(ControlPlane.LAYOUT_KEY, layout.value());
+  /**
+   * Returns the write that raises the version above that of {@code table}, and to that of {@code
+   * timeMs}. It takes effect with a write of the layout.
+   */
+  static Map<String, String> planRestart(ControlTable table, long timeMs) {
+    long knownVersion = fromLayoutRevision(table, table.getRevision());
+    return Map.of(
+        BASE_KEY, Long.toString(Math.max(knownVersion + MARGIN, timeMs * VERSIONS_PER_MS)));
   }
 }

@@ -64,16 +64,6 @@ public final class Setting<T> {
     return newValue;
   }
 
-  /** Commits {@code value} unless the key has one. */
-  void createValue(T value) throws InterruptedException {
-    store.runTransaction(draft -> {
-      if (draft.getValue(key) == null) {
-        draft.putValue(key, Json.toText(value));
-      }
-      return true;
-    });
-  }
-
   /** Commits a change as the first write of a new epoch. */
   void updateInNewEpoch(UnaryOperator<T> change) throws InterruptedException {
     updateInNewEpoch(change, 0);
@@ -93,7 +83,7 @@ public final class Setting<T> {
       return Json.MAPPER.readValue(text, type);
     }
     if (initialValue == null) {
-      throw new ReplicationException("the cluster has not formed yet; start all of its seeds");
+      throw new ReplicationException(ControlPlane.UNINITIALIZED_PROBLEM);
     }
     return initialValue;
   }

@@ -61,6 +61,13 @@ final class TableFile {
     }
   }
 
+  /** Stores {@code content}, and only then makes it the table. */
+  void createTable(ControlTable.Page content) throws IOException {
+    DurableFiles.writeAtomically(file, TableFormat.encodeTable(content));
+    table.applyPage(content, true);
+    savedRevision = content.endRevision();
+  }
+
   /** Makes the table durable, at an amortized cost that is proportional to its changes. */
   void saveTable() throws IOException {
     if (table.getRevision() == savedRevision) {

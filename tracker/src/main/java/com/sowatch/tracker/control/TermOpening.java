@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.replication.transport.FoundingGuard;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * group has lost committed writes, they take back a tracker's copy and start a new epoch. No I/O.
  */
 final class TermOpening {
-  /** Random, and written once, by the first leader. */
+  /** Random, and written once. */
   static final String FOUNDING_ID_KEY = "control/founding-id";
 
   private static final String TERM_KEY = "control/term";
@@ -32,6 +33,21 @@ final class TermOpening {
           .thenComparingLong(ControlTable::getRevision);
 
   private TermOpening() {}
+
+  /** Returns null for an empty table. The first releases stored no id. */
+  static @Nullable String findFoundingId(ControlTable table) {
+    synchronized (table) {
+      String id = table.getEntry(FOUNDING_ID_KEY).value();
+      return id == null && table.getRevision() > 0 ? FoundingGuard.UNKNOWN_ID : id;
+    }
+  }
+
+  /**
+   * Returns whether a leader has opened a term on {@code table}, or on the table that it copies.
+   */
+  static boolean hasTerm(ControlTable table) {
+    return table.getEntry(TERM_KEY).value() != null;
+  }
 
   static boolean hasRecovery(ControlTable table, String recoveryId) {
     return table.getEntry(RECOVERY_PREFIX + recoveryId).value() != null;
@@ -82,7 +98,7 @@ final class TermOpening {
 
   /** Returns the transaction that follows the pages. It completes {@code recoveryId}, if given. */
   static Transaction createTransaction(ControlTable table, long term, @Nullable String recoveryId) {
-    Map<String, @Nullable String> writes = new HashMap<>();
+    Map<String, @Nullable String> writes = new HashMap<>(TermHistory.planTerm(table));
     writes.put(TERM_KEY, Long.toString(term));
     if (table.getEntry(FOUNDING_ID_KEY).value() == null) {
       writes.put(FOUNDING_ID_KEY, UUID.randomUUID().toString());

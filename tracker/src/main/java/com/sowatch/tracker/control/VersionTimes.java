@@ -4,20 +4,31 @@ import com.google.common.primitives.Longs;
 import com.sowatch.admin.VersionTime;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.tracker.map.ControlMapCluster;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Issues {@link VersionTime}s, and keeps the highest that a follower has returned. */
+/**
+ * Issues {@link VersionTime}s. A follower returns one that the cluster has lost, and the routing
+ * and map versions then rise above it, whatever the clocks say.
+ */
 public final class VersionTimes {
-  private static final String RETURNED_KEY = "returned-version-time";
+  public static final String RETURNED_KEY = "returned-version-time";
 
   /** Covers the versions that followed a follower's last poll. */
   private static final long MARGIN_MS = 5_000;
 
   private VersionTimes() {}
 
-  /** Returns the earliest time from which a restore may take its versions. */
-  public static long findMinRestoreMs(ControlStore store) {
-    return parseTimeMs(store.getValue(RETURNED_KEY)) + MARGIN_MS;
+  /**
+   * Returns the earliest time from which new versions may be taken, given {@link #RETURNED_KEY}.
+   */
+  public static long findMinTimeMs(@Nullable String returnedText) {
+    return parseTimeMs(returnedText) + MARGIN_MS;
+  }
+
+  /** Returns a time whose versions exceed all of {@code backup}. */
+  static long findMinRestartMs(ControlTable backup) {
+    return computeTimeMs(backup, key -> backup.getEntry(key).value()) + 1;
   }
 
   /** Returns whether {@code time} is authentic. */
@@ -25,20 +36,28 @@ public final class VersionTimes {
       throws InterruptedException {
     return signer.isAuthentic(Long.toString(time.timeMs()), time.signature())
         && store.runTransaction(draft -> {
-          if (time.timeMs() > parseTimeMs(draft.getValue(RETURNED_KEY))) {
+          String layout = draft.getValue(ControlPlane.LAYOUT_KEY);
+          if (layout != null && time.timeMs() > computeTimeMs(store.getCopy(), draft::getValue)) {
             draft.putValue(RETURNED_KEY, Long.toString(time.timeMs()));
+            RoutingVersion.planRestart(store.getCopy(), time.timeMs() + MARGIN_MS)
+                .forEach(draft::putValue);
+            draft.putValue(ControlPlane.LAYOUT_KEY, layout);
+            draft.putValue(ControlMapCluster.RENUMBERING_KEY, "");
           }
           return true;
         });
   }
 
   static VersionTime signTime(ControlStore store, DocumentSigner signer) {
-    long timeMs =
-        Longs.max(
-            parseTimeMs(store.getValue(RETURNED_KEY)),
-            ControlMapCluster.parseHeadVersion(store.getValue(ControlMapCluster.HEAD_KEY)),
-            RoutingVersion.computeTimeMs(store.getCopy()));
+    long timeMs = computeTimeMs(store.getCopy(), store::getValue);
     return new VersionTime(timeMs, signer.signText(Long.toString(timeMs)));
+  }
+
+  private static long computeTimeMs(ControlTable table, Function<String, @Nullable String> values) {
+    return Longs.max(
+        parseTimeMs(values.apply(RETURNED_KEY)),
+        ControlMapCluster.parseHeadVersion(values.apply(ControlMapCluster.HEAD_KEY)),
+        RoutingVersion.computeTimeMs(table));
   }
 
   private static long parseTimeMs(@Nullable String text) {

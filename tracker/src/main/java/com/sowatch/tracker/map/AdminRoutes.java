@@ -172,7 +172,6 @@ record AdminRoutes(
           "dry_run",
           "max_dropped_percent");
       String sourceName = getSourceName(call);
-      MapUpdater.Request request = readRequest(call, "push " + sourceName);
       MapUpdater.DraftEditor editor = draft -> readDocuments(call, body, draft);
       Long version = findNumber(call, "as_version");
       checkArgument(
@@ -186,8 +185,9 @@ record AdminRoutes(
       checkArgument(dryRun.matches("true|false"), "dry_run is neither true nor false");
       if (dryRun.equals("true")) {
         checkArgument(version == null, "as_version excludes dry_run");
-        call.sendJson(updater.previewPush(request, sourceName, editor));
+        call.sendJson(updater.previewPush(findNumber(call, "if_version"), sourceName, editor));
       } else {
+        MapUpdater.Request request = readRequest(call, "push " + sourceName);
         call.sendJson(
             version == null
                 ? updater.pushMaps(request, sourceName, editor)

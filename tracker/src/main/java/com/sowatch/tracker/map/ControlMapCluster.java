@@ -44,6 +44,11 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
     return plane.getAdminUrl();
   }
 
+  @Override
+  public @Nullable String findFoundingId() {
+    return plane.findFoundingId();
+  }
+
   private List<URI> listPeerUrls(Layout layout) {
     return layout.getMembers().stream()
         .filter(node -> node.id() != plane.getNodeId())
@@ -119,7 +124,7 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
       T result = call.runCall();
       // Without the layout, this tracker would take itself for a majority.
       if (!plane.getLayout().hasValue()) {
-        throw new HttpError(503, "the cluster has not formed yet");
+        throw new HttpError(503, ControlPlane.UNINITIALIZED_PROBLEM);
       }
       return result;
     } catch (UncheckedIOException e) {

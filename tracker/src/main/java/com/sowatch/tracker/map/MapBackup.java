@@ -16,7 +16,7 @@ public final class MapBackup {
   public static final String DIRECTORY_NAME = "maps";
 
   final MapVersion version;
-  final Map<String, Subscription> subscriptions;
+  final Map<String, String> subscriptionValues;
   private final long headVersion;
 
   /**
@@ -30,7 +30,7 @@ public final class MapBackup {
     if (version.getVersion() < headVersion && !isLastVersionOf(directory)) {
       throw new IOException("map version " + headVersion + " is missing or damaged");
     }
-    subscriptions = Subscriptions.parseSubscriptions(table::getValues);
+    subscriptionValues = table.getValues(Subscriptions.SUBSCRIPTION_PREFIX);
   }
 
   /** The tracker may have stopped between the commit of {@code head} and its activation. */
@@ -56,11 +56,11 @@ public final class MapBackup {
   }
 
   /** Returns the version that the table names if the backup lacks it, else 0. */
-  public long getMissingVersion() {
+  long getMissingVersion() {
     return headVersion > getVersion() ? headVersion : 0;
   }
 
-  public long getVersion() {
+  long getVersion() {
     return version.getVersion();
   }
 }

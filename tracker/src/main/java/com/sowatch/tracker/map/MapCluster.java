@@ -38,6 +38,9 @@ public interface MapCluster {
 
   URI getOwnUrl();
 
+  /** Returns null while this tracker is empty. */
+  @Nullable String findFoundingId();
+
   boolean isControlLeader();
 
   /** Returns whether a majority of the members answer on the replication port. */

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
@@ -222,6 +223,13 @@ final class MapPublisher {
       }
       throw createContentionError();
     }
+  }
+
+  /** Stages a snapshot on a majority, and returns the keys with which a first table commits it. */
+  Map<String, String> stageFirstVersion(VersionInfo info, MapContent content, List<URI> peers)
+      throws IOException, InterruptedException {
+    stageOnMajority(info, null, content, peers);
+    return Map.of(HEAD_KEY, info.formatTag(), PREDECESSOR_PREFIX + info.version(), "0");
   }
 
   private static HttpError createContentionError() {

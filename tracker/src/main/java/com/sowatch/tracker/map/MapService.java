@@ -7,17 +7,18 @@ import com.sowatch.alto.service.ResponseBody;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.source.runtime.FatalErrors;
+import com.sowatch.tracker.control.FirstTable;
 import com.sowatch.tracker.control.RepeatingTask;
-import com.sowatch.tracker.control.WriteGuard;
+import com.sowatch.tracker.control.VersionTimes;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -27,6 +28,9 @@ import java.util.function.Consumer;
 
 /** The map subsystem of one tracker. All its work runs on its own threads. */
 public final class MapService implements AutoCloseable {
+  /** The prefix of the routes between trackers. */
+  public static final String REPLICATION_PATH = "/v1/maps/replica/";
+
   private record RunningFollower(
       Subscription subscription, UpstreamFollower follower, Future<?> task) {}
 
@@ -127,38 +131,33 @@ public final class MapService implements AutoCloseable {
   }
 
   /**
-   * Publishes a backup's maps under a number above any that a viewer has seen. No version exceeds
-   * the Unix time in milliseconds, since publishing takes longer than one, so that time is used.
+   * Stores a backup's maps on the empty trackers at {@code adminUrls}, under a number above any
+   * that a viewer has seen. No version exceeds the Unix time in milliseconds, since publishing
+   * takes longer than one, so that time is used. The version is inactive until a table names it.
    */
-  public VersionInfo restoreMaps(MapBackup backup, WriteGuard guard, long nowMs)
+  public FirstTable.StagedMaps stageBackup(MapBackup backup, List<URI> adminUrls, long nowMs)
       throws IOException, InterruptedException {
-    long headVersion = VersionInfo.parseVersion(cluster.readLatestValue(MapPublisher.HEAD_KEY));
-    long requestId = RequestResults.deriveRequestId(guard);
-    VersionInfo result = publisher.findResult(requestId);
-    if (result != null) {
-      return result;
-    }
-    long version =
-        Math.max(
-            nowMs,
-            Longs.max(backup.getVersion(), replica.getActive().getVersion(), headVersion) + 1);
-    return publisher.publishSnapshot(
-        version,
-        requestId,
-        "restore of version " + backup.getVersion(),
-        backup.version::sources,
-        (table, info) -> {
-          Set<String> names = new HashSet<>(backup.subscriptions.keySet());
-          names.addAll(backup.version.sources().sourcesByName().keySet());
-          names.addAll(subscriptions.listLocalSubscriptions().keySet());
-          names.addAll(replica.getActive().sources().sourcesByName().keySet());
-          names.forEach(name ->
-              Subscriptions.putSubscription(table, guard, name, backup.subscriptions.get(name)));
-          RequestResults.putResult(table, info);
-        });
+    var info =
+        new VersionInfo(
+            Math.max(nowMs, backup.getVersion() + 1),
+            ThreadLocalRandom.current().nextLong(),
+            0,
+            ThreadLocalRandom.current().nextLong(),
+            System.currentTimeMillis(),
+            "restore of version " + backup.getVersion());
+    MapContent content = MapVersion.EMPTY.deriveContent(backup.version.sources());
+    List<URI> peers = new ArrayList<>(adminUrls);
+    peers.remove(cluster.getOwnUrl());
+    Map<String, String> values = new HashMap<>(publisher.stageFirstVersion(info, content, peers));
+    values.putAll(backup.subscriptionValues);
+    return new FirstTable.StagedMaps(
+        MapVersion.createVersion(info, content).topology(),
+        values,
+        backup.getVersion(),
+        backup.getMissingVersion());
   }
 
-  /** Publishes the surviving maps again, numbered as in {@link #restoreMaps}. */
+  /** Publishes the surviving maps again, numbered as in {@link #stageBackup}. */
   private void renumberAfterRecovery() throws IOException, InterruptedException {
     String key = ControlMapCluster.RENUMBERING_KEY;
     if (!cluster.isControlLeader()
@@ -168,12 +167,19 @@ public final class MapService implements AutoCloseable {
       return;
     }
     long version = publisher.readRecoverableVersion().getVersion();
+    String returnedTime = cluster.readLatestValue(VersionTimes.RETURNED_KEY);
     publisher.publishSnapshot(
-        Math.max(System.currentTimeMillis(), version + 1),
+        Longs.max(
+            System.currentTimeMillis(), version + 1, VersionTimes.findMinTimeMs(returnedTime)),
         ThreadLocalRandom.current().nextLong(),
         "recovery of version " + version,
         () -> publisher.readRecoverableVersion().sources(),
-        (table, _) -> table.putValue(key, null));
+        (table, _) -> {
+          // A later time may have been returned meanwhile.
+          if (Objects.equals(returnedTime, table.getValue(VersionTimes.RETURNED_KEY))) {
+            table.putValue(key, null);
+          }
+        });
   }
 
   private void repeatTask(String name, long intervalMs, RepeatingTask.Step step) {

@@ -60,12 +60,12 @@ final class MapUpdater {
   }
 
   /** Applies every check of {@link #pushMaps}, and publishes nothing. */
-  PushPreview previewPush(Request request, String sourceName, DraftEditor editor)
+  PushPreview previewPush(@Nullable Long expectedVersion, String sourceName, DraftEditor editor)
       throws IOException, InterruptedException {
     updateLock.lockInterruptibly();
     try {
       MapVersion base = publisher.readLatestVersion();
-      checkExpectedVersion(request, base);
+      checkExpectedVersion(expectedVersion, base);
       MapPair oldMaps = base.sources().getSource(sourceName).maps();
       MapPair maps =
           preparePush(base, sourceName, editor).applyChange(base).getSource(sourceName).maps();
@@ -109,7 +109,7 @@ final class MapUpdater {
   VersionInfo restoreMaps(Request request, long version, DraftEditor editor)
       throws IOException, InterruptedException {
     checkArgument(request.expectedVersion() == null, "as_version excludes if_version");
-    // A version can never be taken back, and MapService.restoreMaps relies on this bound.
+    // A version can never be taken back, and MapService.stageBackup relies on this bound.
     checkArgument(
         version <= System.currentTimeMillis(), "as_version exceeds the Unix time in milliseconds");
     updateLock.lockInterruptibly();
@@ -172,7 +172,7 @@ final class MapUpdater {
       if (result != null) {
         return result;
       }
-      checkExpectedVersion(request, start);
+      checkExpectedVersion(request.expectedVersion(), start);
       MapPublisher.Change change = preparation.prepareChange(start);
       Set<String> claimedNames = new HashSet<>();
       Set<String> changedNames = new HashSet<>();
@@ -180,7 +180,7 @@ final class MapUpdater {
           request.id(),
           request.description(),
           base -> {
-            checkExpectedVersion(request, base);
+            checkExpectedVersion(request.expectedVersion(), base);
             MapSources sources = change.applyChange(base);
             claimedNames.addAll(
                 sourceName != null
@@ -221,11 +221,11 @@ final class MapUpdater {
     RequestResults.putResult(table, info);
   }
 
-  private static void checkExpectedVersion(Request request, MapVersion base) throws HttpError {
-    if (request.expectedVersion() != null && request.expectedVersion() != base.getVersion()) {
+  private static void checkExpectedVersion(@Nullable Long expectedVersion, MapVersion base)
+      throws HttpError {
+    if (expectedVersion != null && expectedVersion != base.getVersion()) {
       throw new HttpError(
-          412,
-          "the current map version is " + base.getVersion() + ", not " + request.expectedVersion());
+          412, "the current map version is " + base.getVersion() + ", not " + expectedVersion);
     }
   }
 

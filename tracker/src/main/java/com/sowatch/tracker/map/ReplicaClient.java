@@ -5,7 +5,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.IdleWatchdog;
-import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.replication.transport.FoundingGuard;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the replication routes of other trackers. */
 record ReplicaClient(AdminClient client, MapCluster cluster) {
-  static final String CANDIDATE_PATH = "/v1/maps/replica/candidate";
-  static final String UPDATE_PATH = "/v1/maps/replica/update";
+  static final String CANDIDATE_PATH = MapService.REPLICATION_PATH + "candidate";
+  static final String UPDATE_PATH = MapService.REPLICATION_PATH + "update";
   static final Duration STAGE_TIMEOUT = Duration.ofSeconds(60);
 
   private static final String FOUNDING_ID_HEADER = "Sowatch-Founding-Id";
@@ -119,9 +119,9 @@ record ReplicaClient(AdminClient client, MapCluster cluster) {
 
   /** Refuses a caller of another founding, whose version numbers name other maps. */
   void checkFounding(HttpCall call) throws HttpError {
-    String ownId = findFoundingId();
+    String ownId = cluster.findFoundingId();
     String callerId = call.findRequestHeader(FOUNDING_ID_HEADER);
-    if (ownId != null && callerId != null && !ownId.equals(callerId)) {
+    if (ownId != null && callerId != null && !FoundingGuard.areCompatible(ownId, callerId)) {
       throw new HttpError(
           OTHER_FOUNDING_STATUS, "this tracker belongs to a cluster that was founded separately");
     }
@@ -129,16 +129,12 @@ record ReplicaClient(AdminClient client, MapCluster cluster) {
 
   private HttpResponse<InputStream> sendRequest(
       URI peer, String path, Consumer<HttpRequest.Builder> customizer) throws IOException {
-    String foundingId = findFoundingId();
+    String foundingId = cluster.findFoundingId();
     return client.sendRequest(
         peer,
         path,
         foundingId == null
             ? customizer
             : customizer.andThen(request -> request.header(FOUNDING_ID_HEADER, foundingId)));
-  }
-
-  private @Nullable String findFoundingId() {
-    return cluster.readLocalValues(ControlPlane.FOUNDING_ID_KEY).get(ControlPlane.FOUNDING_ID_KEY);
   }
 }

@@ -7,24 +7,18 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The subscriptions and their statuses in the control table, by source name. */
 record Subscriptions(MapCluster cluster) {
-  private static final String SUBSCRIPTION_PREFIX = "maps/subscriptions/";
+  static final String SUBSCRIPTION_PREFIX = "maps/subscriptions/";
   private static final String STATUS_PREFIX = "maps/statuses/";
   private static final String SESSION_PREFIX = "maps/sessions/";
 
   Map<String, Subscription> listLocalSubscriptions() {
-    return parseSubscriptions(cluster::readLocalValues);
-  }
-
-  /** {@code table} returns the entries whose keys have a prefix. */
-  static Map<String, Subscription> parseSubscriptions(Function<String, Map<String, String>> table) {
     Map<String, Subscription> subscriptions = new TreeMap<>();
-    table
-        .apply(SUBSCRIPTION_PREFIX)
+    cluster
+        .readLocalValues(SUBSCRIPTION_PREFIX)
         .forEach((key, value) ->
             subscriptions.put(
                 key.substring(SUBSCRIPTION_PREFIX.length()),
@@ -51,7 +45,7 @@ record Subscriptions(MapCluster cluster) {
   }
 
   /** Also ends the follower's session. Returns false if the request has already committed. */
-  static boolean putSubscription(
+  private static boolean putSubscription(
       MapCluster.Table table,
       WriteGuard guard,
       String sourceName,

@@ -155,26 +155,6 @@ class GuardedWriteTest {
     assertThat(node.catalogue.findTitle("unknown")).isNull();
   }
 
-  @Test
-  void requestThatIsReadAfterAPauseHasTheRevisionFromBeforeIt() {
-    var monitor = new PauseMonitor();
-    long intervalNs = PauseMonitor.SAMPLE_INTERVAL.toNanos();
-    long resumeNs = Duration.ofSeconds(30).toNanos();
-    monitor.addSample(5, 0);
-    for (int index = 0; index < 100; index++) {
-      monitor.addSample(9, resumeNs + index * intervalNs);
-    }
-
-    assertThat(monitor.boundArrival(resumeNs - 1)).isEqualTo(new PauseMonitor.Arrival(0, 5));
-    assertThat(monitor.boundArrival(resumeNs + 3 * intervalNs).revision()).isEqualTo(5);
-    long laterNs = resumeNs + 6 * intervalNs;
-    long nowNs = resumeNs + 99 * intervalNs;
-    assertThat(monitor.boundArrival(laterNs)).isEqualTo(new PauseMonitor.Arrival(laterNs, 9));
-    assertThat(monitor.hasPausedSince(0, nowNs)).isTrue();
-    assertThat(monitor.hasPausedSince(laterNs, nowNs)).isFalse();
-    assertThat(monitor.hasPausedSince(laterNs, 2 * nowNs)).isTrue();
-  }
-
   static void assertConflict(ThrowingCallable write, boolean isRetryable) {
     assertThatThrownBy(write)
         .cause()

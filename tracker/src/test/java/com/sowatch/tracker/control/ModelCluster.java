@@ -128,7 +128,8 @@ abstract class ModelCluster {
               staleCopyIds.contains(node.id()),
               slowDiskIds.contains(node.id()),
               links.get(node.id()),
-              lateShardIds.get(node.id())));
+              lateShardIds.get(node.id()),
+              List.of()));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);

@@ -1,7 +1,6 @@
 package com.sowatch.tracker.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Json;
@@ -126,8 +125,8 @@ class NodeAnnouncerTest extends ModelCluster {
     nodes.get(3).announcer.announceNode();
 
     for (int nodeId : founderIds) {
-      assertThatThrownBy(nodes.get(nodeId).announcer::checkNoMemberExists)
-          .hasMessage("the cluster already exists on nodes [3]");
+      assertThat(nodes.get(nodeId).announcer.awaitMember()).isTrue();
+      assertThat(nodes.get(nodeId).announcer.getAnnouncedIds()).containsExactly(3);
     }
   }
 

@@ -9,7 +9,6 @@ import com.sowatch.alto.MapSources;
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.SourceMaps;
 import com.sowatch.alto.json.MapWriter;
-import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.MapClient.Document;
 import com.sowatch.tracker.map.TestCluster.Node;
@@ -58,11 +57,11 @@ class CandidateRelayTest {
 
   @Test
   void trackerOfAnotherFoundingGetsNoVersion() throws Exception {
-    cluster.table.put(ControlPlane.FOUNDING_ID_KEY, "first");
+    cluster.table.put(TestCluster.FOUNDING_ID_KEY, "first");
     parent.pushFullMaps(5);
     assertThat(client.offersUpdate(parent.url, 0)).isTrue();
 
-    cluster.nodes.getFirst().staleTable = Map.of(ControlPlane.FOUNDING_ID_KEY, "second");
+    cluster.nodes.getFirst().staleTable = Map.of(TestCluster.FOUNDING_ID_KEY, "second");
 
     assertThat(client.offersUpdate(parent.url, 0)).isFalse();
     assertThat(client.isReachable(parent.url)).isFalse();

@@ -36,6 +36,8 @@ import java.util.stream.Collectors;
 
 /** Map services with real HTTP and disks, and a control table in memory. */
 final class TestCluster implements AutoCloseable {
+  static final String FOUNDING_ID_KEY = "founding-id";
+
   static final String CREDENTIAL = "secret";
   static final String NETWORK =
       "{'network-map':{'a:1':{'ipv4':['192.0.2.0/25']},'a:2':{'ipv4':['192.0.2.128/25']},'b':{}}}";
@@ -192,6 +194,11 @@ final class TestCluster implements AutoCloseable {
     @Override
     public boolean hasRunningMajority() {
       return hasRunningMajority;
+    }
+
+    @Override
+    public String findFoundingId() {
+      return readLocalValues(FOUNDING_ID_KEY).get(FOUNDING_ID_KEY);
     }
 
     @Override

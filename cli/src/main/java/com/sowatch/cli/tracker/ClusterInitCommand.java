@@ -1,0 +1,80 @@
+package com.sowatch.cli.tracker;
+
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.Founding;
+import com.sowatch.admin.FoundingClient;
+import com.sowatch.cli.AdminOptions;
+import com.sowatch.cli.OutputOptions;
+import com.sowatch.protocol.Arguments;
+import com.sowatch.tracker.admin.BackupArchive;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Founds a cluster. */
+@Command(
+    name = "init",
+    description = {
+      "Found a cluster on running, empty seeds.",
+      "Run it once, and again only after the loss of every tracker. If it is interrupted, repeat"
+          + " it."
+    })
+public final class ClusterInitCommand implements Callable<Integer> {
+  @Option(
+      names = "--from",
+      paramLabel = "BACKUP",
+      description =
+          "A file from `backup`, or a directory with a tracker's control-table.gz and maps/.")
+  @Nullable Path backup;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for every seed to answer. Default: 60.")
+  int timeoutSeconds = 60;
+
+  @Mixin final AdminOptions admin = new AdminOptions();
+  @Mixin final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Arguments.checkRange("--timeout", timeoutSeconds, 0, 86_400);
+    if (backup == null || !Files.readAttributes(backup, BasicFileAttributes.class).isDirectory()) {
+      foundCluster(backup);
+      return 0;
+    }
+    Path archive = Files.createTempFile("sowatch-backup", ".zip");
+    try {
+      BackupArchive.packDirectory(backup, archive);
+      foundCluster(archive);
+    } finally {
+      Files.delete(archive);
+    }
+    return 0;
+  }
+
+  private void foundCluster(@Nullable Path archive) throws IOException, InterruptedException {
+    try (AdminClient client = admin.createClient()) {
+      Founding founding =
+          new FoundingClient(client).foundCluster(archive, Duration.ofSeconds(timeoutSeconds));
+      output.printResult(
+          founding, archive == null ? "founded an empty cluster" : describeRestoration(founding));
+    }
+  }
+
+  private static String describeRestoration(Founding founding) {
+    return "founded the cluster: restored %d titles and the policy; map version %d is published as version %d"
+            .formatted(founding.titleCount(), founding.backupMapVersion(), founding.mapVersion())
+        + (founding.missingMapVersion() == 0
+            ? ""
+            : "; maps/ was copied before the table, so push the changes up to version %d again"
+                .formatted(founding.missingMapVersion()));
+  }
+}

@@ -1,0 +1,82 @@
+package com.sowatch.tracker.admin;
+
+import com.google.common.io.ByteStreams;
+import com.sowatch.tracker.control.ControlBackup;
+import com.sowatch.tracker.map.MapBackup;
+import com.sowatch.tracker.map.MapService;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+
+/**
+ * The form of a backup: a ZIP archive of a control table and map files, named as in a tracker's
+ * data directory. Shards need no backup, because sources report their holdings again.
+ */
+public final class BackupArchive {
+  static final long MAX_EXTRACTED_BYTES = 8L << 30;
+
+  private static final Pattern ENTRY_NAME =
+      Pattern.compile(
+          "control-table\\.gz|maps/\\d{1,18}(\\.snapshot|\\.delta|-[0-9a-f]{1,16}\\.staged)");
+
+  private BackupArchive() {}
+
+  /** Takes only the files of a backup, so that a key file beside them stays where it is. */
+  public static void packDirectory(Path directory, Path archive) throws IOException {
+    try (ZipOutputStream zip = openArchive(Files.newOutputStream(archive));
+        Stream<Path> files = Files.walk(directory, 2, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path file : files.toList()) {
+        String name = directory.relativize(file).toString();
+        if (ENTRY_NAME.matcher(name).matches()) {
+          zip.putNextEntry(new ZipEntry(name));
+          Files.copy(file, zip);
+        }
+      }
+    }
+  }
+
+  /** Leaves {@code output} open. */
+  static void writeArchive(byte[] table, MapService.Snapshot snapshot, OutputStream output)
+      throws IOException {
+    ZipOutputStream archive = openArchive(output);
+    archive.putNextEntry(new ZipEntry(ControlBackup.FILE_NAME));
+    archive.write(table);
+    if (snapshot.version() > 0) {
+      archive.putNextEntry(
+          new ZipEntry(MapBackup.DIRECTORY_NAME + "/" + snapshot.version() + ".snapshot"));
+      snapshot.content().writeTo(archive);
+    }
+    archive.finish();
+    archive.flush();
+  }
+
+  static void extractArchive(InputStream input, Path directory) throws IOException {
+    var archive = new ZipInputStream(input);
+    // A file that this truncates fails its checksum.
+    InputStream content = ByteStreams.limit(archive, MAX_EXTRACTED_BYTES);
+    Files.createDirectories(directory.resolve(MapBackup.DIRECTORY_NAME));
+    for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+      if (ENTRY_NAME.matcher(entry.getName()).matches()) {
+        Files.copy(
+            content, directory.resolve(entry.getName()), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+  }
+
+  private static ZipOutputStream openArchive(OutputStream output) {
+    var archive = new ZipOutputStream(new BufferedOutputStream(output));
+    archive.setLevel(Deflater.BEST_SPEED);
+    return archive;
+  }
+}
