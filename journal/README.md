@@ -497,6 +497,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [runbook-5: a replaced title expires while its successor's only server is dead](bugs/runbook-5.md)
 - [runbook-6: no server copies a title from a drained server](bugs/runbook-6.md)
 - [runbook-7: a change of leader forgot a failed pair](bugs/runbook-7.md)
+- [saved-directory: the SDK's example saved an HLS title as a file that no player opens](bugs/saved-directory.md)
 - [sdk-1: a manifest download that slowed down was never replaced](bugs/sdk-1.md)
 - [sdk-2: no viewer started while the first account service answered 503](bugs/sdk-2.md)
 - [sdk-3: a search's requests starved each other on a throttled downlink](bugs/sdk-3.md)
@@ -545,6 +546,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [two-losses: writes that two restores have lost are not ordered against each other](bugs/two-losses.md)
 - [undo-hold-clock: the hold after an undo compared two trackers' clocks](bugs/undo-hold-clock.md)
 - [uplink-longer-route: a longer route stopped uploads for up to two hours](bugs/uplink-longer-route.md)
+- [url-secret: a refused renewal looked like an outage, and errors quoted the URL's token](bugs/url-secret.md)
 - [viewer-1: at a round trip of 1 s, no byte arrived](bugs/viewer-1.md)
 - [viewer-2: the gateway froze a response when the downlink slowed](bugs/viewer-2.md)
 - [viewer-3: a large manifest never arrived on a slow link from many servers](bugs/viewer-3.md)

@@ -1,5 +1,6 @@
 package com.sowatch.admin;
 
+import com.sowatch.protocol.Urls;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,15 +16,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record AdminSettings(List<URI> urls, @Nullable Path trustFile) {
   public AdminSettings {
-    urls = List.copyOf(urls);
+
     if (urls.isEmpty()) {
       throw new IllegalArgumentException("urls is empty; expected at least one tracker");
     }
     for (URI url : urls) {
       if (url.getHost() == null || !List.of("http", "https").contains("" + url.getScheme())) {
-        throw new IllegalArgumentException("urls has " + url + "; expected http[s]://HOST:PORT");
+        throw new IllegalArgumentException(
+            "urls has " + Urls.formatOrigin(url) + "; expected http[s]://HOST:PORT");
       }
     }
+    // Requests use only the origin, and messages quote these URLs.
+    urls = urls.stream().map(url -> URI.create(Urls.formatOrigin(url))).toList();
   }
 
   /** Returns these settings in a random order, which spreads many clients over the trackers. */

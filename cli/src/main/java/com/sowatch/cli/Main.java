@@ -21,6 +21,7 @@ import com.sowatch.cli.tracker.TitleCommand;
 import com.sowatch.cli.tracker.TokenCommand;
 import com.sowatch.cli.tracker.TrackerCommand;
 import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.protocol.Urls;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.server.publishing.InvalidTitlesException;
 import java.io.IOException;
@@ -120,9 +121,14 @@ public final class Main {
 
   private static URI parseUrl(String text) {
     if (!text.matches("https?://.+")) {
-      throw new TypeConversionException("'" + text + "' must start with https:// or http://");
+      throw new TypeConversionException("the URL must start with https:// or http://");
     }
-    return ConfigLoader.parseUrl(text);
+    try {
+      return ConfigLoader.parseUrl(text);
+    } catch (IllegalArgumentException e) {
+      // For any other exception, picocli quotes the text.
+      throw new TypeConversionException(e.getMessage());
+    }
   }
 
   /** An empty value, as from an unset shell variable, would mean the working directory. */
@@ -142,7 +148,8 @@ public final class Main {
           .getErr()
           .printf(
               "sowatch: %s (see `%s --help`)%n",
-              error.getMessage(), command.getCommandSpec().qualifiedName());
+              Urls.redactUrls(String.valueOf(error.getMessage())),
+              command.getCommandSpec().qualifiedName());
       UnmatchedArgumentException.printSuggestions(error, command.getErr());
     }
     return CommandLine.ExitCode.USAGE;

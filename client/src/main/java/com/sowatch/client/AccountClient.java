@@ -19,6 +19,7 @@ public interface AccountClient {
    * Returns a fresh credential.
    *
    * @param previous the viewer's last credential, perhaps expired, whose peer id it should keep
+   * @throws AccessRefusedException if the user may not play any title
    */
   CredentialGrant fetchCredential(@Nullable Credential previous) throws IOException;
 
@@ -26,6 +27,8 @@ public interface AccountClient {
    * Returns a descriptor with a new access pass. The viewer uses a pass for at most an hour.
    *
    * @throws TitleWithdrawnException if the title is withdrawn, which also stops its playback
+   * @throws AccessRefusedException if the user may not play the title. Reads then fail until a
+   *     renewal succeeds. Any other exception is an outage, in which the current pass stays in use
    */
   TitleDescriptor fetchDescriptor(String titleName, Credential credential) throws IOException;
 
@@ -33,7 +36,7 @@ public interface AccountClient {
    * Returns a new descriptor of the same encode as {@code previous}, which a newer one may have
    * replaced under its name.
    *
-   * @throws TitleWithdrawnException as {@link #fetchDescriptor} does
+   * @throws IOException of the types that {@link #fetchDescriptor} throws
    */
   default TitleDescriptor renewDescriptor(TitleDescriptor previous, Credential credential)
       throws IOException {

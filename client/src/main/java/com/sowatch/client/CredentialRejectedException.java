@@ -6,7 +6,15 @@ import java.io.IOException;
 final class CredentialRejectedException extends IOException {
   private static final long serialVersionUID = 1;
 
-  CredentialRejectedException(String message) {
+  private final boolean isStale;
+
+  CredentialRejectedException(String message, boolean isStale) {
     super(message);
+    this.isStale = isStale;
+  }
+
+  /** Returns whether the service said that it may have missed a key rotation. */
+  boolean isStale() {
+    return isStale;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.ServiceRequests;
+import com.sowatch.protocol.Urls;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
@@ -30,6 +31,7 @@ public final class HttpAccountClient implements AccountClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final Duration NEXT_ADDRESS_DELAY = Duration.ofSeconds(2);
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
+  private static final String CREDENTIALS_PATH = "/v1/credentials";
 
   private final URI serviceUri;
   private final HttpClient httpClient;
@@ -61,7 +63,9 @@ public final class HttpAccountClient implements AccountClient {
       @Nullable AddressFamily family) {
     if (serviceUri.getHost() == null || !String.valueOf(serviceUri.getScheme()).matches("https?")) {
       throw new IllegalArgumentException(
-          "account service URI is " + serviceUri + "; expected http(s)://HOST[:PORT][/PATH]");
+          "account service URI is "
+              + Urls.formatOrigin(serviceUri)
+              + "; expected http(s)://HOST[:PORT][/PATH]");
     }
     this.serviceUri = serviceUri;
     this.httpClient = httpClient;
@@ -76,7 +80,7 @@ public final class HttpAccountClient implements AccountClient {
 
   @Override
   public CredentialGrant fetchCredential(@Nullable Credential previous) throws IOException {
-    return sendRequest("POST", "/v1/credentials", previous, CredentialGrant::fromJson);
+    return sendRequest("POST", CREDENTIALS_PATH, previous, CredentialGrant::fromJson);
   }
 
   @Override
@@ -126,7 +130,7 @@ public final class HttpAccountClient implements AccountClient {
     if (credential != null) {
       request.header("Authorization", "Bearer " + credential.toText());
     }
-    String prefix = "account service " + serviceUri + ": ";
+    String prefix = "account service " + Urls.formatOrigin(serviceUri) + ": ";
     HttpResponse<byte[]> response;
     try {
       ServiceRequests.checkConfidential(serviceUri);
@@ -140,9 +144,15 @@ public final class HttpAccountClient implements AccountClient {
     }
     int status = response.statusCode();
     if (status != 200) {
-      String message = ServiceRequests.describeResponse(status, response.body());
+      String message = describeError(response);
+      boolean isStale = response.headers().firstValue(ServiceRequests.STALE_HEADER).isPresent();
       throw switch (status) {
-        case 401 -> new CredentialRejectedException(prefix + message);
+        // A request for a credential needs none, so another credential would not help.
+        case 401 ->
+            path.equals(CREDENTIALS_PATH)
+                ? new AccessRefusedException(prefix + message)
+                : new CredentialRejectedException(prefix + message, isStale);
+        case 403 -> new AccessRefusedException(prefix + message);
         case 410 -> new TitleWithdrawnException(message);
         default -> new IOException(prefix + message);
       };
@@ -152,5 +162,13 @@ public final class HttpAccountClient implements AccountClient {
     } catch (IllegalArgumentException e) {
       throw new IOException(prefix + e.getMessage(), e);
     }
+  }
+
+  /** A proxy's error body may repeat the request's URL, or a token from it. */
+  private String describeError(HttpResponse<byte[]> response) {
+    String message = ServiceRequests.describeResponse(response.statusCode(), response.body());
+    return Urls.containsSecret(message, serviceUri)
+        ? "HTTP status " + response.statusCode()
+        : message;
   }
 }

@@ -39,12 +39,12 @@ final class ManifestProvider {
 
   /** Starts the renewals of {@code grant}, and also asks the servers of its later descriptors. */
   Manifest loadManifest(TitleGrant grant) throws IOException {
-    var withdrawal = new CompletableFuture<Boolean>();
-    grant.startRenewals(() -> {}, () -> withdrawal.complete(true));
+    var denial = new CompletableFuture<Boolean>();
+    grant.startRenewals(() -> {}, () -> denial.complete(true));
     try {
-      return loadManifest(grant::getDescriptor, grant::requestUrgentRenewal, withdrawal);
+      return loadManifest(grant::getDescriptor, grant::requestUrgentRenewal, denial);
     } catch (IOException e) {
-      grant.checkNotWithdrawn();
+      grant.checkAccess();
       throw e;
     }
   }
@@ -52,7 +52,7 @@ final class ManifestProvider {
   private Manifest loadManifest(
       Supplier<TitleDescriptor> descriptorSupplier,
       Runnable renewalRequester,
-      CompletableFuture<?> withdrawal)
+      CompletableFuture<?> denial)
       throws IOException {
     TitleDescriptor descriptor = descriptorSupplier.get();
     int titleId = descriptor.title().id();
@@ -65,8 +65,7 @@ final class ManifestProvider {
             eventLoop, downloader::startDownload, descriptorSupplier, renewalRequester);
     CompletableFuture<Manifest> fetch = fetcher.fetchManifest();
     runningFetches.put(fetcher, fetch);
-    var unused =
-        withdrawal.thenRun(() -> fetch.completeExceptionally(new ClosedChannelException()));
+    var unused = denial.thenRun(() -> fetch.completeExceptionally(new ClosedChannelException()));
     try {
       if (areFetchesAborted) {
         throw new ClosedChannelException();

@@ -9,6 +9,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The title that a {@link Viewer} is watching. Thread-safe. */
 public final class OpenTitle implements AutoCloseable {
@@ -20,6 +21,7 @@ public final class OpenTitle implements AutoCloseable {
   private final Duration readTimeout;
   private final TitleGrant grant;
   private volatile boolean isOpen = true;
+  private @Nullable TitleFiles files;
 
   OpenTitle(ViewerSession session, TitleGrant grant, Manifest manifest, Duration readTimeout) {
     this.session = session;
@@ -37,10 +39,19 @@ public final class OpenTitle implements AutoCloseable {
     return getDescriptor().title();
   }
 
+  /** Returns the title's files, for reading them by path. */
+  public synchronized TitleFiles getFiles() {
+    if (files == null) {
+      files = new TitleFiles(getName(), manifest, this::openChannel);
+    }
+    return files;
+  }
+
   /**
-   * Returns a read-only channel with its own position. A read blocks until its piece is verified.
-   * Fetching follows the reads: it keeps up with a fast reader, and stops about 60 s of playback
-   * past a paused one. Any number of channels may be in use at once.
+   * Returns a read-only channel on a single file, or on the concatenated pieces of an HLS or DASH
+   * title, which no player can open; see {@link #getFiles}. A read blocks until its piece is
+   * verified. Fetching follows the reads: it keeps up with a fast reader, and stops about 60 s of
+   * playback past a paused one. Any number of channels may be in use at once.
    */
   public SeekableByteChannel openChannel() {
     return new TitleChannel(this);
@@ -68,6 +79,14 @@ public final class OpenTitle implements AutoCloseable {
     session.closeTitle(this);
   }
 
+  void onAccessDenied() {
+    if (grant.isWithdrawn()) {
+      close();
+    } else {
+      session.failReads(this);
+    }
+  }
+
   void checkNotWithdrawn() throws TitleWithdrawnException {
     grant.checkNotWithdrawn();
   }
@@ -89,7 +108,7 @@ public final class OpenTitle implements AutoCloseable {
     return 8_000 * session.getDownlinkLimitBytesPerMs();
   }
 
-  /** Returns the verified manifest, which has the file index of an HLS or DASH title. */
+  /** Returns the verified manifest. */
   public Manifest getManifest() {
     return manifest;
   }

@@ -92,17 +92,22 @@ final class ReadScheduler implements MemoryCache {
   }
 
   /** Call after a request has been cancelled. */
-  void removeCancelledWaiters(long nowMs) {
+  void removeFinishedWaiters(long nowMs) {
     Set<Integer> abandonedPieces = new HashSet<>();
     waiters.forEach(waiter -> abandonedPieces.add(waiter.piece()));
-    waiters.removeIf(waiter -> waiter.result().isCancelled());
+    waiters.removeIf(waiter -> waiter.result().isDone());
     waiters.forEach(waiter -> abandonedPieces.remove(waiter.piece()));
     abandonedPieces.forEach(piece -> agent.abandonPiece(piece, nowMs));
   }
 
+  void failWaiters(long nowMs) {
+    completeWaitersExceptionally();
+    removeFinishedWaiters(nowMs);
+  }
+
   /** Fails the waiting readers, and stops fetching. */
   void close(long nowMs) {
-    waiters.forEach(waiter -> waiter.result().completeExceptionally(new ClosedChannelException()));
+    completeWaitersExceptionally();
     agent.stop(nowMs);
   }
 
@@ -126,5 +131,9 @@ final class ReadScheduler implements MemoryCache {
       isFollowingReaders = true;
       agent.followReaders(title, tracks, this, nowMs);
     }
+  }
+
+  private void completeWaitersExceptionally() {
+    waiters.forEach(waiter -> waiter.result().completeExceptionally(new ClosedChannelException()));
   }
 }

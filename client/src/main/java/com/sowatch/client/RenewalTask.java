@@ -1,6 +1,7 @@
 package com.sowatch.client;
 
 import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.Urls;
 import com.sowatch.source.net.LogThrottle;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -89,7 +90,10 @@ abstract class RenewalTask implements AutoCloseable {
           resetBackoff();
         } catch (IOException | RuntimeException e) {
           if (!isClosed() && warningThrottle.tryAcquire()) {
-            LOGGER.warn("Cannot renew {}; retrying: {}", subject, e.getMessage());
+            LOGGER.warn(
+                "Cannot renew {}; retrying: {}",
+                subject,
+                Urls.redactUrls(String.valueOf(e.getMessage())));
           }
           extendBackoff();
         }

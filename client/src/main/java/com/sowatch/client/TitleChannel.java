@@ -154,7 +154,7 @@ final class TitleChannel implements SeekableByteChannel {
       } catch (SocketTimeoutException e) {
         throw (IOException) new SocketTimeoutException(describeFailure(piece, e)).initCause(e);
       } catch (ClosedChannelException | InterruptedIOException e) {
-        openTitle.checkNotWithdrawn();
+        openTitle.getGrant().checkAccess();
         throw e;
       } catch (IOException e) {
         throw new IOException(describeFailure(piece, e), e);

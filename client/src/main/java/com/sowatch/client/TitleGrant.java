@@ -4,6 +4,7 @@ import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Urls;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.content.TitleDescriptor;
 import java.io.IOException;
@@ -54,8 +55,12 @@ final class TitleGrant extends RenewalTask {
   private volatile TitleDescriptor descriptor;
   private volatile AccessPass pass;
   private volatile boolean isWithdrawn;
+
+  /** The message of the account service's refusal, until a renewal succeeds. */
+  private volatile @Nullable String refusal;
+
   private Runnable descriptorListener = () -> {};
-  private Runnable withdrawalListener = () -> {};
+  private Runnable denialListener = () -> {};
   private boolean isRenewed;
   private long fetchedMs;
   private long expiryMs;
@@ -93,7 +98,11 @@ final class TitleGrant extends RenewalTask {
     } catch (CredentialRejectedException e) {
       credentials.replaceCredential(credential);
       credential = credentials.getUnexpiredCredential();
-      descriptor = account.fetchDescriptor(name, credential.credential());
+      try {
+        descriptor = account.fetchDescriptor(name, credential.credential());
+      } catch (CredentialRejectedException repeated) {
+        throw convertRepeatedRejection(repeated);
+      }
     } catch (IOException e) {
       credentials.requestRenewal(); // An application's own client reports a rejection like this.
       throw e;
@@ -110,13 +119,17 @@ final class TitleGrant extends RenewalTask {
     return pass;
   }
 
-  /** The listeners must not block. They also learn of a renewal or withdrawal before the call. */
-  synchronized void startRenewals(Runnable onRenewed, Runnable onWithdrawn) {
+  /**
+   * The listeners must not block. They also learn of an event before the call.
+   *
+   * @param onDenied runs when {@link #checkAccess} begins to throw, or throws for a new reason
+   */
+  synchronized void startRenewals(Runnable onRenewed, Runnable onDenied) {
     descriptorListener = onRenewed;
-    withdrawalListener = onWithdrawn;
+    denialListener = onDenied;
     startThread();
-    if (isWithdrawn) {
-      onWithdrawn.run();
+    if (isDenied()) {
+      onDenied.run();
     } else if (isRenewed) {
       onRenewed.run();
     }
@@ -199,7 +212,34 @@ final class TitleGrant extends RenewalTask {
     if (!isWithdrawn) {
       LOGGER.warn("Playback stops, because title {} is withdrawn", descriptor.title().id());
       isWithdrawn = true;
-      withdrawalListener.run();
+      denialListener.run();
+    }
+  }
+
+  private synchronized void recordRefusal(AccessRefusedException exception) {
+    boolean isNew = refusal == null;
+    dueMs = Long.MIN_VALUE;
+    refusal = Urls.redactUrls(String.valueOf(exception.getMessage()));
+    if (isNew) {
+      denialListener.run();
+    }
+  }
+
+  boolean isWithdrawn() {
+    return isWithdrawn;
+  }
+
+  /** Returns whether {@link #checkAccess} would throw. */
+  boolean isDenied() {
+    return isWithdrawn || refusal != null;
+  }
+
+  void checkAccess() throws TitleWithdrawnException, AccessRefusedException {
+    checkNotWithdrawn();
+    String message = refusal;
+    if (message != null) {
+      throw new AccessRefusedException(
+          "access to title \"" + descriptor.name() + "\" is refused: " + message);
     }
   }
 
@@ -213,6 +253,7 @@ final class TitleGrant extends RenewalTask {
   synchronized void awaitAccess(Duration timeout, Channel reader) throws IOException {
     long startNs = System.nanoTime();
     while (!isClosed()) {
+      checkAccess();
       long nowMs = clockMs.getAsLong();
       detectGap(nowMs);
       if (nowMs < expiryMs && nowMs >= holdEndMs) {
@@ -250,18 +291,21 @@ final class TitleGrant extends RenewalTask {
 
   @Override
   long getExpiryMs() {
-    return expiryMs;
+    return refusal == null ? expiryMs : Long.MIN_VALUE;
   }
 
   @Override
   void renew() throws IOException {
     try {
-      renewDescriptor();
+      renewDescriptorAndCredential();
     } catch (TitleWithdrawnException e) {
       recordWithdrawal();
     } catch (IOException e) {
       synchronized (this) {
-        lastFailure = e.getMessage();
+        lastFailure = Urls.redactUrls(String.valueOf(e.getMessage()));
+        if (e instanceof AccessRefusedException refused) {
+          recordRefusal(refused);
+        }
         if (staleWithdrawalMs != Long.MAX_VALUE) {
           recordWithdrawal();
         }
@@ -275,6 +319,30 @@ final class TitleGrant extends RenewalTask {
         notifyAll();
       }
     }
+  }
+
+  /** A 401 is a refusal only if a new credential gets one too. */
+  private void renewDescriptorAndCredential() throws IOException {
+    CredentialRenewer.TimedCredential credential = credentials.getUnexpiredCredential();
+    try {
+      renewDescriptor();
+    } catch (CredentialRejectedException e) {
+      if (e.isStale() || refusal != null) {
+        throw e; // Such attempts repeat faster than credentials may be replaced.
+      }
+      credentials.replaceCredential(credential);
+      try {
+        renewDescriptor();
+      } catch (CredentialRejectedException repeated) {
+        throw convertRepeatedRejection(repeated);
+      }
+    }
+  }
+
+  private static IOException convertRepeatedRejection(CredentialRejectedException rejection) {
+    return rejection.isStale()
+        ? rejection
+        : new AccessRefusedException(String.valueOf(rejection.getMessage()));
   }
 
   private void renewDescriptor() throws IOException {
@@ -295,6 +363,7 @@ final class TitleGrant extends RenewalTask {
       descriptor = renewed;
       isRenewed = true;
       lastFailure = null;
+      refusal = null;
       if (renewed.stateVersion() > staleVersion) {
         staleWithdrawalMs = Long.MAX_VALUE;
       }

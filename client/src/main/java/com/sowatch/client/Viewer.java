@@ -111,7 +111,7 @@ public final class Viewer implements AutoCloseable {
     network.quic().join();
     session.joinTitle(title, buildSettings(), start, network.identity().join().getFingerprint());
     openTitle = title;
-    grant.startRenewals(() -> session.applyGrant(title), title::close);
+    grant.startRenewals(() -> session.applyGrant(title), title::onAccessDenied);
     return title;
   }
 
@@ -192,7 +192,7 @@ public final class Viewer implements AutoCloseable {
   private Manifest loadManifest(TitleGrant grant) throws IOException {
     try {
       Manifest manifest = session.getManifests().loadManifest(grant);
-      grant.checkNotWithdrawn();
+      grant.checkAccess();
       return manifest;
     } catch (IOException | RuntimeException e) {
       grant.close();

@@ -226,7 +226,7 @@ final class ViewerSession
     var unused =
         driver
             .submitEvent(nowMs -> {
-              if (playing != null && playing.title() == title) {
+              if (playing != null && playing.title() == title && !title.getGrant().isDenied()) {
                 playing.reads().requestPiece(position, result, nowMs);
               } else {
                 result.completeExceptionally(new ClosedChannelException());
@@ -239,11 +239,19 @@ final class ViewerSession
     return result;
   }
 
+  void failReads(OpenTitle title) {
+    driver.postEvent(nowMs -> {
+      if (playing != null && playing.title() == title) {
+        playing.reads().failWaiters(nowMs);
+      }
+    });
+  }
+
   /** A reader has cancelled the result of {@link #requestPiece}. */
   void onRequestCancelled() {
     driver.postEvent(nowMs -> {
       if (playing != null) {
-        playing.reads().removeCancelledWaiters(nowMs);
+        playing.reads().removeFinishedWaiters(nowMs);
       }
     });
   }
@@ -443,7 +451,7 @@ final class ViewerSession
         credentials.getCredential(),
         grant ->
             driver.postEvent(nowMs -> {
-              transport.setCopyPass(grant.pass(), grant.descriptor().exchangeUrls());
+              transport.setCopyPass(grant.pass());
               cacheWriter.prepareTitle(titleId, grant.manifest());
               getAgent().onCopyGranted(grant.descriptor().title(), nowMs);
             }));

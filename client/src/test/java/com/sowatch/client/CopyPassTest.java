@@ -64,7 +64,7 @@ class CopyPassTest extends ViewerFixture implements ReplyListener {
 
     loop.execute(() -> {
       transport.setUrls(List.of(url));
-      transport.setCopyPass(pass, List.of(copyUrl));
+      transport.setCopyPass(pass);
       for (int i = 0; i < 5; i++) {
         transport.send(tracker, exchange.withCacheRole(null, true));
       }

@@ -42,7 +42,7 @@ class HttpAccountClientTest {
               URI.create("http://localhost:" + server.getAddress().getPort() + basePath));
 
       assertThatThrownBy(() -> client.fetchCredential(null))
-          .isInstanceOf(CredentialRejectedException.class);
+          .isInstanceOf(AccessRefusedException.class);
 
       assertThat(paths).containsExactly(expectedPath);
     } finally {

@@ -6,6 +6,7 @@ import com.sowatch.protocol.Json;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -86,9 +87,15 @@ public final class ConfigLoader extends RecordBinder {
         .writeValueAsString(tree);
   }
 
-  /** Like {@link URI#create}, which accepts any port. */
+  /** Like {@link URI#create}, which accepts any port, and whose error would quote a secret. */
   public static URI parseUrl(String text) {
-    URI url = URI.create(text);
+    URI url;
+    try {
+      url = new URI(text);
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(
+          "the URL is invalid: " + e.getReason() + " at index " + e.getIndex());
+    }
     if (url.getPort() != -1) {
       Arguments.checkRange("port", url.getPort(), 1, 65_535);
     }
@@ -105,7 +112,12 @@ public final class ConfigLoader extends RecordBinder {
           key, node, "a path", text -> file.toAbsolutePath().resolveSibling(text).normalize());
     }
     if (type == URI.class) {
-      return parseScalar(key, node, "a URL", ConfigLoader::parseUrl);
+      String text = YamlNodes.getText(key, node);
+      try {
+        return parseUrl(text);
+      } catch (IllegalArgumentException e) {
+        throw new ConfigException(node, key + ": " + e.getMessage());
+      }
     }
     return type == Endpoint.class
         ? bindEndpoint(key, node)

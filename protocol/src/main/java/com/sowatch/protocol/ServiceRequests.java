@@ -73,6 +73,6 @@ public final class ServiceRequests {
         description = "its TLS certificate is not trusted; check the trust file";
       }
     }
-    return description;
+    return Urls.redactUrls(description);
   }
 }

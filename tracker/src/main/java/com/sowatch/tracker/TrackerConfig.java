@@ -6,6 +6,7 @@ import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Urls;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.tracker.control.ControlSettings;
 import com.sowatch.tracker.control.TrackerNode;
@@ -85,7 +86,7 @@ public record TrackerConfig(
         if (url.getHost() == null
             || (address.toString().equals(url.getAuthority()) && !scheme.equals(url.getScheme()))) {
           throw new IllegalArgumentException(
-              "url is " + url + "; expected " + scheme + "://HOST:PORT");
+              "url is " + Urls.formatOrigin(url) + "; expected " + scheme + "://HOST:PORT");
         }
       }
     }

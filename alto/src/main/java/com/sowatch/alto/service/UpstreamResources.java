@@ -85,7 +85,7 @@ public record UpstreamResources(
       return URI.create(
           RFC3986.create(directoryUri.toString()).resolve(RFC3986.create(text)).str());
     } catch (IllegalArgumentException | IRIParseException e) {
-      throw AltoException.forFieldValue(field, text, "is not a URI");
+      throw AltoException.forFieldValue(field, "(not shown)", "is not a URI");
     }
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.UnusedOptions;
+import com.sowatch.protocol.Urls;
 import com.sowatch.tracker.map.MapClient;
 import com.sowatch.tracker.map.Subscription;
 import java.io.IOException;
@@ -102,7 +103,7 @@ final class FollowCommand extends MapSubcommand {
       new MapClient(client).setSubscription(ispName, subscription);
     }
     String source = ispName == null ? "the operator's maps" : "the feed of " + ispName;
-    String server = isStop ? "no server" : String.valueOf(directoryUrl);
+    String server = directoryUrl == null ? "no server" : Urls.formatOrigin(directoryUrl);
     return List.of("following " + server + " for " + source + "; see 'sowatch map show'");
   }
 

@@ -1,7 +1,10 @@
 package com.sowatch.cli.media;
 
 import com.sowatch.admin.AdminClient;
+import com.sowatch.client.AccessRefusedException;
 import com.sowatch.client.OpenTitle;
+import com.sowatch.client.TitleFile;
+import com.sowatch.client.TitleFiles;
 import com.sowatch.client.TitleWithdrawnException;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
@@ -9,11 +12,9 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.http.HttpService.ClientLimits;
 import com.sowatch.http.HttpService.Handler;
-import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.http.ByteRange;
 import io.netty.util.NetUtil;
-import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,10 +24,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SeekableByteChannel;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -46,17 +46,14 @@ final class PlayerGateway implements AutoCloseable {
   private static final ClientLimits PLAYER_LIMITS =
       new ClientLimits(Duration.ofDays(365), 1_024, 256 * 1_024);
 
-  /** Returns a channel on the title's bytes, as {@link OpenTitle#openChannel} does. */
-  @FunctionalInterface
-  interface ChannelOpener {
-    SeekableByteChannel openChannel();
-  }
-
-  private final ChannelOpener title;
+  private final TitleFiles files;
   private final DoubleSupplier paceBitsPerSecond;
   private final String entityTag;
-  private final Map<String, FileIndex.Entry> filesByUrlPath = new HashMap<>();
-  private final String entryUrlPath;
+
+  /** The first segment of each URL path. Players infer the format from its extension. */
+  private final String rootSegment;
+
+  private final TitleFile entryFile;
   private final HttpService http;
 
   /**
@@ -68,31 +65,20 @@ final class PlayerGateway implements AutoCloseable {
   PlayerGateway(
       String name,
       Manifest manifest,
-      ChannelOpener title,
+      TitleFiles files,
       DoubleSupplier downlinkBitsPerSecond,
       Consumer<Boolean> uploadSwitch,
       int port,
       OriginPolicy origins)
       throws IOException {
-    this.title = title;
+    this.files = files;
     // The digest covers every file, and a tag is compared only within one URL.
     entityTag = '"' + manifest.getDigest() + '"';
-    // Players infer the format from the extension, and remove dot segments.
-    String prefix = name.matches("\\.\\.?") ? "title" : name;
-    FileIndex index = manifest.findFileIndex();
-    paceBitsPerSecond = index == null ? () -> Double.POSITIVE_INFINITY : downlinkBitsPerSecond;
-    if (index == null) {
-      var file = new FileIndex.Entry(name, ByteBuffer.allocate(0), 0, manifest.getByteCount());
-      filesByUrlPath.put(prefix, file);
-      filesByUrlPath.put("", file);
-      entryUrlPath = encodeSegment(prefix);
-    } else {
-      index.files().forEach(file -> filesByUrlPath.put(prefix + "/" + file.path(), file));
-      entryUrlPath =
-          Arrays.stream(index.files().getFirst().path().split("/", -1))
-              .map(PlayerGateway::encodeSegment)
-              .collect(Collectors.joining("/", encodeSegment(prefix) + "/", ""));
-    }
+    // Players remove dot segments.
+    rootSegment = name.matches("\\.\\.?") ? "title" : name;
+    paceBitsPerSecond =
+        files.isDirectory() ? downlinkBitsPerSecond : () -> Double.POSITIVE_INFINITY;
+    entryFile = files.listFiles().getFirst();
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     http = new HttpService(address, null, _ -> null, PLAYER_LIMITS);
     for (String method : List.of("GET", "HEAD")) {
@@ -116,7 +102,14 @@ final class PlayerGateway implements AutoCloseable {
     InetSocketAddress local = http.getLocalAddress();
     String address =
         NetUtil.toSocketAddressString(NetUtil.toAddressString(local.getAddress()), local.getPort());
-    return URI.create("http://" + address + "/" + entryUrlPath);
+    List<String> segments = new ArrayList<>(List.of(rootSegment));
+    if (files.isDirectory()) {
+      segments.addAll(List.of(entryFile.path().split("/", -1)));
+    }
+    return URI.create(
+        segments.stream()
+            .map(PlayerGateway::encodeSegment)
+            .collect(Collectors.joining("/", "http://" + address + "/", "")));
   }
 
   @Override
@@ -128,38 +121,47 @@ final class PlayerGateway implements AutoCloseable {
     return AdminClient.encodeText(segment).replace("%2E", ".");
   }
 
-  private void sendFile(HttpCall call) throws IOException, InterruptedException {
-    FileIndex.Entry file = filesByUrlPath.get(call.getPathParameter("path"));
-    if (file == null) {
-      throw new HttpError(404, "the title that this viewer is watching has no such file");
+  private Optional<TitleFile> findFile(String urlPath) {
+    if (!files.isDirectory()) {
+      return Optional.of(entryFile).filter(_ -> urlPath.isEmpty() || urlPath.equals(rootSegment));
     }
+    return urlPath.startsWith(rootSegment + "/")
+        ? files.findFile(urlPath.substring(rootSegment.length() + 1))
+        : Optional.empty();
+  }
+
+  private void sendFile(HttpCall call) throws IOException, InterruptedException {
+    TitleFile file =
+        findFile(call.getPathParameter("path"))
+            .orElseThrow(() ->
+                new HttpError(404, "the title that this viewer is watching has no such file"));
     call.interruptOnDisconnect();
     call.setResponseHeader("Cache-Control", "no-store");
-    try (SeekableByteChannel channel = title.openChannel()) {
-      // This fails for a withdrawn title, also if the file needs no piece.
-      channel.position(file.tailOffset());
+    try (SeekableByteChannel channel = files.openFile(file.path())) {
       if (Preconditions.isUnmodified(call, entityTag)) {
         call.setResponseHeader("ETag", entityTag);
         call.sendHeaders(304, HttpCall.UNKNOWN_LENGTH);
       } else {
         String rangeHeader = Preconditions.findApplicableRange(call, entityTag);
-        sendRange(call, file, ByteRange.parseHeader(rangeHeader, file.getLength()), channel);
+        sendRange(call, file, ByteRange.parseHeader(rangeHeader, file.byteCount()), channel);
       }
     } catch (TitleWithdrawnException e) {
       throw new HttpError(410, String.valueOf(e.getMessage()));
+    } catch (AccessRefusedException e) {
+      throw new HttpError(403, String.valueOf(e.getMessage()));
     } catch (SocketTimeoutException e) {
       throw describeFailure(e);
     }
   }
 
   private void sendRange(
-      HttpCall call, FileIndex.Entry file, ByteRange range, SeekableByteChannel channel)
+      HttpCall call, TitleFile file, ByteRange range, SeekableByteChannel channel)
       throws IOException, InterruptedException {
     long position = range.offset();
     long end = call.getMethod().equals("HEAD") ? position : position + range.length();
     ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, end - position));
     // The first read precedes the headers, so that its failure can still be an error status.
-    readChunk(file, channel, position, end, buffer);
+    readChunk(channel, position, end, buffer);
     // The wait for the piece is no credit, because dash.js measures from the first byte.
     long sendNs = System.nanoTime();
     range.writeHeaders(call::setResponseHeader);
@@ -171,7 +173,7 @@ final class PlayerGateway implements AutoCloseable {
       call.getResponseBody().flush();
     }
     while (position < end) {
-      int pacedBytes = position < file.head().limit() ? 0 : buffer.position();
+      int pacedBytes = position < file.manifestBytes() ? 0 : buffer.position();
       position += buffer.position();
       if (position == end) {
         // The viewer must not wait for a slow player to learn that this read is over.
@@ -184,7 +186,7 @@ final class PlayerGateway implements AutoCloseable {
         call.getResponseBody().flush();
       }
       try {
-        readChunk(file, channel, position, end, buffer);
+        readChunk(channel, position, end, buffer);
       } catch (SocketTimeoutException e) {
         // The response continues after an outage, for as long as the player waits.
         LOGGER.warn("A player is waiting: {}", e.getMessage());
@@ -205,21 +207,13 @@ final class PlayerGateway implements AutoCloseable {
 
   /** Reads bytes of the file from {@code position}. After a timeout the buffer is empty. */
   private static void readChunk(
-      FileIndex.Entry file, SeekableByteChannel channel, long position, long end, ByteBuffer buffer)
-      throws IOException {
+      SeekableByteChannel channel, long position, long end, ByteBuffer buffer) throws IOException {
     buffer.clear().limit((int) Math.min(buffer.capacity(), end - position));
-    ByteBuffer head = file.head();
-    if (position < head.limit()) {
-      buffer.put(
-          head.slice((int) position, Math.min(buffer.limit(), head.limit() - (int) position)));
-      return;
-    }
     try {
-      if (buffer.hasRemaining()
-          && channel.position(file.tailOffset() + position - head.limit()).read(buffer) < 0) {
-        throw new EOFException("the file index points past the end of the title");
+      if (buffer.hasRemaining()) {
+        channel.position(position).read(buffer);
       }
-    } catch (TitleWithdrawnException | SocketTimeoutException e) {
+    } catch (TitleWithdrawnException | AccessRefusedException | SocketTimeoutException e) {
       throw e;
     } catch (IOException e) {
       throw describeFailure(e);

@@ -121,7 +121,7 @@ public final class WatchCommand implements Callable<Integer> {
               new PlayerGateway(
                   title.getName(),
                   title.getManifest(),
-                  title::openChannel,
+                  title.getFiles(),
                   title::getDownlinkLimitBitsPerSecond,
                   viewer::setUploadsEnabled,
                   port,

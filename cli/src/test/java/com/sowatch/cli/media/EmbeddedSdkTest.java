@@ -18,6 +18,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,48 +30,97 @@ class EmbeddedSdkTest {
   private static final Pattern SDK_MODULE =
       Pattern.compile(".*/(protocol|source|client)/target/.*");
 
+  @TempDir private static Path directory;
+  private static LocalCluster cluster;
+  private static LocalDelivery delivery;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    assumeTrue(findJava17() != null, "JDK 17 is not installed; CI installs it");
+    cluster = LocalCluster.start(new LocalCluster.Settings(directory, 1, 1));
+    delivery = LocalDelivery.start(cluster, List.of(InetAddress.getLoopbackAddress()), 20);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
   @Test
-  void exampleSavesATitleOnJava17(@TempDir Path directory) throws Exception {
-    Path java = findJava17();
-    assumeTrue(java != null, "JDK 17 is not installed; CI installs it");
+  void exampleSavesAFile() throws Exception {
     byte[] content = new byte[9_000_123];
     new Random(1).nextBytes(content);
     Path title = Files.write(directory.resolve("title"), content);
-    Path log = directory.resolve("example.log");
-    try (var cluster = LocalCluster.start(new LocalCluster.Settings(directory, 1, 1))) {
-      var delivery = LocalDelivery.start(cluster, List.of(InetAddress.getLoopbackAddress()), 20);
-      var published =
-          CommandRunner.forCluster(cluster)
-              .tryCommand(
-                  "publish",
-                  title,
-                  "--bitrate=4",
-                  "--content-directory=" + delivery.getContentDirectory());
-      assertThat(published.getAllOutput()).startsWith("Published");
-      var command =
-          new ProcessBuilder(
-              String.valueOf(java),
-              "-cp",
-              buildClassPath(),
-              "../examples/SaveTitle.java",
-              delivery.getAccountUri().toString(),
-              directory.resolve("state").toString(),
-              "title",
-              directory.resolve("saved").toString());
-      command.environment().keySet().removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS"));
-      Process example = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
-      try {
-        assertThat(example.waitFor()).as(() -> readLog(log)).isZero();
-      } finally {
-        example.destroyForcibly();
-      }
-    }
 
-    assertThat(Files.mismatch(directory.resolve("saved"), title)).isEqualTo(-1);
+    String log = publishAndSave(title, "--bitrate=4");
+
+    assertThat(directory.resolve("saved-title")).hasSameBinaryContentAs(title);
     // A viewer that cannot seal a datagram would still get every piece directly.
-    assertThat(readLog(log))
+    assertThat(log)
         .contains("pieceCount=5", "serverBytes=9000123")
         .doesNotContain("directBytes=9000123", "ERROR");
+  }
+
+  @Test
+  void exampleSavesHlsAndDashAsADirectoryThatFfprobeOpens() throws Exception {
+    Path title = Files.createDirectories(directory.resolve("ladder/0")).getParent();
+    Files.createDirectory(title.resolve("1"));
+    runProgram(
+        ("ffmpeg -nostdin -v fatal -f lavfi -i testsrc2=size=160x90:rate=10:duration=6 -f lavfi"
+                + " -i sine=duration=6 -c:v libx264 -preset ultrafast -g 10 -f dash -seg_duration 1"
+                + " -hls_playlist 1 -media_seg_name $RepresentationID$/$Number$.m4s ladder/a.mpd")
+            .split(" "));
+
+    publishAndSave(title, "--piece-bytes=65536");
+
+    Path saved = directory.resolve("saved-ladder");
+    try (Stream<Path> files = Files.walk(title)) {
+      assertThat(files.filter(Files::isRegularFile))
+          .hasSizeGreaterThan(12)
+          .allSatisfy(file ->
+              assertThat(saved.resolve(title.relativize(file))).hasSameBinaryContentAs(file));
+    }
+    for (String playlist : List.of("master.m3u8", "a.mpd")) {
+      assertThat(runProgram("ffprobe", saved.resolve(playlist).toString()))
+          .contains("Video: h264", "Audio: aac");
+    }
+  }
+
+  /** Saves {@code title} as {@code saved-NAME}, and returns the example's output. */
+  private static String publishAndSave(Path title, String publishOption) throws Exception {
+    var published =
+        CommandRunner.forCluster(cluster)
+            .tryCommand(
+                "publish",
+                title,
+                publishOption,
+                "--content-directory=" + delivery.getContentDirectory());
+    assertThat(published.getAllOutput()).startsWith("Published");
+    String name = title.getFileName().toString();
+    return runProgram(
+        String.valueOf(findJava17()),
+        "-cp",
+        buildClassPath(),
+        Path.of("../examples/SaveTitle.java").toAbsolutePath().toString(),
+        delivery.getAccountUri().toString(),
+        "state-" + name,
+        name,
+        "saved-" + name);
+  }
+
+  private static String runProgram(String... arguments) throws Exception {
+    Path log = directory.resolve("program.log");
+    var command = new ProcessBuilder(arguments).directory(directory.toFile());
+    command.environment().keySet().removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS"));
+    Process process = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    try {
+      assertThat(process.waitFor()).as(() -> readLog(log)).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
+    return readLog(log);
   }
 
   private static String buildClassPath() {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.client.AccessRefusedException;
+import com.sowatch.client.TitleFiles;
 import com.sowatch.client.TitleWithdrawnException;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
@@ -46,7 +48,7 @@ class PlayerGatewayTest {
   private final AtomicInteger openChannelCount = new AtomicInteger();
   private final List<Boolean> uploadStates = new CopyOnWriteArrayList<>();
   private volatile ReadHook readHook = _ -> {};
-  private volatile boolean isWithdrawn;
+  private volatile IOException accessFailure;
   private volatile double downlinkBitsPerSecond = Double.POSITIVE_INFINITY;
   private PlayerGateway gateway;
 
@@ -61,7 +63,7 @@ class PlayerGatewayTest {
         new PlayerGateway(
             "a/b",
             MANIFEST,
-            ByteChannel::new,
+            new TitleFiles("a/b", MANIFEST, ByteChannel::new),
             () -> downlinkBitsPerSecond,
             uploadStates::add,
             0,
@@ -240,9 +242,21 @@ class PlayerGatewayTest {
 
   @Test
   void withdrawnTitleHasNoPlaylists() throws IOException {
-    isWithdrawn = true;
+    accessFailure = new TitleWithdrawnException("withdrawn");
 
     assertThat(sendRequest("GET", "a.mpd", "If-None-Match: *")).startsWith("HTTP/1.1 410");
+  }
+
+  @Test
+  void refusalIsAnsweredWith403BeforeAndDuringARead() throws IOException {
+    readHook =
+        _ -> {
+          throw new AccessRefusedException("refused");
+        };
+    assertThat(sendRequest("GET", "v[1].m4s", "Range: bytes=7-")).startsWith("HTTP/1.1 403");
+
+    accessFailure = new AccessRefusedException("refused");
+    assertThat(sendRequest("GET", "a.mpd")).startsWith("HTTP/1.1 403");
   }
 
   private String sendRequest(String method, String path, String... headers) throws IOException {
@@ -291,8 +305,8 @@ class PlayerGatewayTest {
 
     @Override
     public SeekableByteChannel position(long newPosition) throws IOException {
-      if (isWithdrawn) {
-        throw new TitleWithdrawnException("withdrawn");
+      if (accessFailure != null) {
+        throw accessFailure;
       }
       position = newPosition;
       return this;

@@ -35,6 +35,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** The admin API over TLS, through the commands. */
@@ -204,6 +206,22 @@ class AdminApiTest {
         .isEqualTo("sowatch: " + workDirectory.resolve("a") + ": no such file\n");
     assertThat(tryLocal("status", "--trackers", "127.0.0.1:7402").errors())
         .contains("must start with https://");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "watch|a|--account|127.0.0.1:1/s3cret",
+        "watch|a|--account|http://127.0.0.1:1/a s3cret",
+        "watch|a|--account|http://127.0.0.1:99999/s3cret",
+        "watch|a|--account|http://a_b/s3cret",
+        "watch|a|http://user:s3cret@127.0.0.1:1/s3cret?s3cret",
+        "status|--trackers|http://a_b/s3cret"
+      })
+  void errorsDoNotQuoteTheSecretsOfAUrl(String arguments) {
+    assertThat(tryLocal((Object[]) arguments.split("\\|")).errors())
+        .contains("sowatch: ")
+        .doesNotContain("s3cret");
   }
 
   @Test

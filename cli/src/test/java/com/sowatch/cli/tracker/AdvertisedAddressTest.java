@@ -21,7 +21,7 @@ class AdvertisedAddressTest {
           public_address: 0.0.0.0:7400 | public_address
           public_address: 127.0.0.1:65535 | public_address
           admin: {url: "https://127.0.0.1:7402"} | url is https
-          admin: {url: "tracker1:7402"} | url is tracker1
+          admin: {url: "tracker1:7402"} | url is a URL without a scheme or a valid host
           """)
   void unusableAddressIsRefusedWithItsLine(String line, String expected, @TempDir Path directory)
       throws IOException {

@@ -17,6 +17,7 @@ import com.sowatch.protocol.Route;
 import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Urls;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.TicketText;
 import java.net.URI;
@@ -61,20 +62,15 @@ public final class ExchangeJson {
   public static void checkUrl(URI url) {
     if (!ServiceRequests.isConfidential(url)) {
       throw new IllegalArgumentException(
-          "exchange URL is " + url + "; expected https://HOST:PORT, or http on loopback");
+          "exchange URL is "
+              + Urls.formatOrigin(url)
+              + "; expected https://HOST:PORT, or http on loopback");
     }
   }
 
   /** Returns the base URL that presents {@code pass}, or none, to the listener of {@code url}. */
   public static String resolveBaseUrl(URI url, @Nullable AccessPass pass) {
-    String origin = url.getScheme() + "://" + url.getRawAuthority();
-    if (pass == null) {
-      return origin;
-    }
-    // Earlier trackers refuse the exchange form, so it is used only where the descriptor has it.
-    String exchangePath = PASS_PATH_PREFIX + pass.deriveExchangePass().toText();
-    return origin
-        + (exchangePath.equals(url.getRawPath()) ? exchangePath : PASS_PATH_PREFIX + pass.toText());
+    return Urls.formatOrigin(url) + (pass == null ? "" : PASS_PATH_PREFIX + pass.toText());
   }
 
   public static byte[] encodeExchange(Exchange exchange) {

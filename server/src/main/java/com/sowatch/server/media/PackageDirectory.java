@@ -2,6 +2,7 @@ package com.sowatch.server.media;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sowatch.protocol.Urls;
 import com.sowatch.protocol.content.FileIndex;
 import java.io.IOException;
 import java.net.URLDecoder;
@@ -120,6 +121,9 @@ final class PackageDirectory {
   }
 
   private static IOException refuseReference(String reference, String cause) {
-    return new IOException(quoteText(reference) + " " + cause);
+    return new IOException(
+        quoteText(Urls.redactUrls(QUERY_PATTERN.matcher(reference).replaceFirst("")))
+            + " "
+            + cause);
   }
 }

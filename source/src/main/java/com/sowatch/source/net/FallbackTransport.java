@@ -53,9 +53,6 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
   private @Nullable AccessPass accessPass;
   private @Nullable AccessPass copyPass;
 
-  /** The form of {@link #copyPass} for a URL, which a proxy may log. */
-  private @Nullable AccessPass copyUrlPass;
-
   private int unansweredCount;
   private long silentSinceMs;
   private long nextProbeMs;
@@ -100,13 +97,9 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
     accessPass = pass;
   }
 
-  /** Sets the pass that goes with a copier's demand instead, and its descriptor's URLs. */
-  public void setCopyPass(AccessPass pass, List<URI> exchangeUrls) {
+  /** Sets the pass that goes with a copier's demand instead. */
+  public void setCopyPass(AccessPass pass) {
     copyPass = pass;
-    AccessPass exchangePass = pass.deriveExchangePass();
-    boolean isAccepted =
-        exchangeUrls.stream().anyMatch(url -> url.toString().endsWith(exchangePass.toText()));
-    copyUrlPass = isAccepted ? exchangePass : pass;
   }
 
   @Override
@@ -124,7 +117,7 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
     udp.setAccessPass(isCopy ? copyPass : accessPass);
     boolean isSilent =
         unansweredCount >= MIN_UNANSWERED_COUNT && nowMs - silentSinceMs >= MIN_SILENCE_MS;
-    if (!isSilent || !https.trySend(credential, isCopy ? copyUrlPass : accessPass, exchange)) {
+    if (!isSilent || !https.trySend(credential, isCopy ? copyPass : accessPass, exchange)) {
       unansweredCount = Math.min(unansweredCount + 1, MIN_UNANSWERED_COUNT);
       udp.send(tracker, exchange);
       watchFirstListRequest(exchange);

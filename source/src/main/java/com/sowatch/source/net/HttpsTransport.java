@@ -3,6 +3,7 @@ package com.sowatch.source.net;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Urls;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.tls.ClientTls;
@@ -80,9 +81,11 @@ final class HttpsTransport implements AutoCloseable {
     }
     int attemptIndex = urlIndex;
     URI url = urls.get(urlIndex % urls.size());
+    // A proxy may log the URL, so it gets the form of the pass that servers refuse.
+    AccessPass exchangePass = pass == null ? null : pass.deriveExchangePass();
     HttpRequest.Builder request =
         HttpRequest.newBuilder(
-                URI.create(ExchangeJson.resolveBaseUrl(url, pass) + ExchangeJson.PATH))
+                URI.create(ExchangeJson.resolveBaseUrl(url, exchangePass) + ExchangeJson.PATH))
             .header("Authorization", "Bearer " + credential.toText())
             .header("Content-Type", "application/json");
     if (httpClient == null) {
@@ -158,7 +161,8 @@ final class HttpsTransport implements AutoCloseable {
       notBeforeMs = clockMs.getAsLong() + backoffMs;
     }
     if (failureThrottle.tryAcquire()) {
-      LOGGER.warn("An exchange with {} failed: {}", url.getRawAuthority(), failure);
+      LOGGER.warn(
+          "An exchange with {} failed: {}", Urls.formatOrigin(url), Urls.redactUrls(failure));
     }
   }
 }

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.map;
 
 import com.sowatch.alto.MapSummary;
+import com.sowatch.protocol.Urls;
 import java.net.URI;
 import java.util.Map;
 
@@ -18,5 +19,11 @@ public record MapStatus(
     Map<String, Upstream> upstreams) {
 
   /** {@code status} is "connecting", "streaming", "polling" or the cause of the last failure. */
-  public record Upstream(URI directoryUrl, String status) {}
+  public record Upstream(URI directoryUrl, String status) {
+    /** Keeps only origins. The status may have been stored with whole URLs. */
+    public Upstream {
+      directoryUrl = URI.create(Urls.formatOrigin(directoryUrl));
+      status = Urls.redactUrls(status);
+    }
+  }
 }

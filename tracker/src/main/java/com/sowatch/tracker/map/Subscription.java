@@ -2,6 +2,7 @@ package com.sowatch.tracker.map;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.sowatch.protocol.Urls;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,6 @@ public record Subscription(
   /** Omits the secrets. */
   @Override
   public String toString() {
-    return directoryUrl.toString();
+    return Urls.formatOrigin(directoryUrl);
   }
 }

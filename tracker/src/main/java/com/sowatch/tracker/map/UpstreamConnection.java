@@ -10,6 +10,7 @@ import com.sowatch.alto.service.AltoResource;
 import com.sowatch.alto.service.UpdateStreamClient;
 import com.sowatch.alto.service.UpstreamResources;
 import com.sowatch.protocol.ServiceRequests;
+import com.sowatch.protocol.Urls;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,7 +45,8 @@ final class UpstreamConnection implements AutoCloseable {
       return UpstreamResources.fromDirectory(
           redirects.isEmpty() ? url : redirects.getLast(), JsonInput.readSmallDocument(body));
     } catch (AltoException e) {
-      throw e.withContext(url + " is not a usable ALTO directory");
+      throw e.withContext(
+          "the response of " + Urls.formatOrigin(url) + " is not a usable ALTO directory");
     }
   }
 
@@ -79,19 +81,21 @@ final class UpstreamConnection implements AutoCloseable {
   private InputStream sendRequest(
       HttpUriRequestBase request, AltoResource resource, HttpClientContext context)
       throws IOException {
-    String url = request.getScheme() + "://" + request.getAuthority() + request.getPath();
+    String origin = Urls.redactUrls(request.getScheme() + "://" + request.getAuthority());
     request.setHeader("Accept", resource.getMediaType() + "," + AltoResource.ERROR_MEDIA_TYPE);
     ClassicHttpResponse response;
     try {
       response = client.executeOpen(null, request, context);
     } catch (ConnectException e) {
-      throw new IOException("cannot connect to " + url, e);
+      throw new IOException("cannot connect to " + origin, e);
     }
     if (response.getCode() != 200) {
       request.cancel();
       throw new IOException(
-          url
-              + " answered with HTTP status "
+          origin
+              + " answered the request for "
+              + resource.getMediaType()
+              + " with HTTP status "
               + response.getCode()
               + explainStatus(response.getCode()));
     }

@@ -7,6 +7,7 @@ import com.sowatch.alto.SourceMaps;
 import com.sowatch.alto.service.FollowedMaps;
 import com.sowatch.alto.service.UpdateStreamClient;
 import com.sowatch.alto.service.UpstreamResources;
+import com.sowatch.protocol.Urls;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -78,8 +79,8 @@ final class UpstreamFollower {
         } catch (IOException | RuntimeException e) {
           // Resuming from the stored tags could bring the same invalid patch again.
           needsFullMaps |= e instanceof AltoException;
-          reportStatus(
-              "retrying after: " + AltoException.sanitizeText(String.valueOf(e.getMessage())));
+          String failure = Urls.redactUrls(String.valueOf(e.getMessage()));
+          reportStatus("retrying after: " + AltoException.sanitizeText(failure));
         }
         if (!needsFullMaps && (System.nanoTime() - startNs) / 1_000_000 > MAX_RETRY_DELAY_MS) {
           retryDelayMs = MIN_RETRY_DELAY_MS;

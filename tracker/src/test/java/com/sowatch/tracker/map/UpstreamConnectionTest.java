@@ -71,6 +71,18 @@ class UpstreamConnectionTest {
   }
 
   @Test
+  void errorsAndStatusQuoteOnlyTheOrigin() throws IOException {
+    URI url = startServer(createBasicServer(), "/s3cret?key=s3cret");
+    var subscription = new Subscription("s", url, 1, null, null);
+
+    assertThatThrownBy(() -> countPids(subscription))
+        .hasMessageContaining(url.getAuthority())
+        .hasMessageNotContaining("s3cret");
+    assertThat(subscription + " " + new MapStatus.Upstream(url, "cannot connect to " + url))
+        .doesNotContain("s3cret");
+  }
+
+  @Test
   void secretsStayWithTheDirectorysOrigin() throws IOException {
     URI openUrl =
         startServer(HttpServer.create(LOOPBACK, 0, "/", this::serveAlto), "/alto/v1/directory");

@@ -134,8 +134,6 @@ class HttpsExchangeTest {
       assertThat(ExchangeJson.decodeReply(response.body()).refusal().reason())
           .isEqualTo(each.equals(pass) ? RefusalReason.NO_SOURCE : RefusalReason.NOT_GRANTED);
     }
-    String url = ExchangeJson.resolveBaseUrl(node.getUrl(), pass.deriveExchangePass());
-    assertThat(ExchangeJson.resolveBaseUrl(URI.create(url), pass)).isEqualTo(url);
   }
 
   @Test

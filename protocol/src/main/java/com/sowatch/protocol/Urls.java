@@ -1,0 +1,49 @@
+package com.sowatch.protocol;
+
+import java.net.URI;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Formats URLs for errors, responses and logs. The user info, path, query and fragment of a URL may
+ * each contain a token, so only the scheme, host and port are ever quoted.
+ */
+public final class Urls {
+  /**
+   * Matches a URL in a message, except for punctuation at its end. Groups 1 and 2 are its origin.
+   */
+  private static final Pattern URL_PATTERN =
+      Pattern.compile(
+          "([A-Za-z][A-Za-z0-9+.-]{0,15}://)(?:[^\\s/?#]*@)?([^\\s/?#]*)(?:[/?#](?:\\S*[^\\s'\"),;:.])?)?");
+
+  private static final Pattern WORD_SEPARATOR = Pattern.compile("[^\\p{L}\\p{N}]+");
+
+  private Urls() {}
+
+  /** Returns {@code SCHEME://HOST[:PORT]}, or a placeholder if {@code url} has no host. */
+  public static String formatOrigin(URI url) {
+    if (url.getScheme() == null || url.getHost() == null) {
+      return "a URL without a scheme or a valid host";
+    }
+    return url.getScheme() + "://" + url.getHost() + (url.getPort() < 0 ? "" : ":" + url.getPort());
+  }
+
+  /** Reduces each URL in {@code message} to its origin. It is for messages of libraries. */
+  public static String redactUrls(String message) {
+    return URL_PATTERN.matcher(message).replaceAll("$1$2");
+  }
+
+  /** Returns whether {@code message} has a word of the user info, path or query of {@code url}. */
+  public static boolean containsSecret(String message, URI url) {
+    List<String> secretWords =
+        Stream.of(url.getUserInfo(), url.getPath(), url.getQuery(), url.getRawPath())
+            .filter(Objects::nonNull)
+            .flatMap(WORD_SEPARATOR::splitAsStream)
+            .filter(word -> !word.isEmpty())
+            .toList();
+    return !Collections.disjoint(secretWords, List.of(WORD_SEPARATOR.split(message)));
+  }
+}
