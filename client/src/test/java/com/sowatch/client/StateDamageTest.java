@@ -73,6 +73,12 @@ class StateDamageTest extends ViewerFixture {
       assertThat(countFetchedPiecesAfterRestart())
           .as(entry)
           .isEqualTo(holdsThePiece(entry) ? 1 : 0);
+      if (entry.equals("credential")) {
+        try (StateDirectory state = StateDirectory.open(stateDirectory)) {
+          assertThat(state.readMapVersion()).as("of a new peer id").isZero();
+          state.writeMapVersion(MAP_VERSION);
+        }
+      }
       assertStateIsWhole(entry);
     }
   }
@@ -163,6 +169,7 @@ class StateDamageTest extends ViewerFixture {
 
     try (StateDirectory state = StateDirectory.open(directory)) {
       assertThat(state.readCredential()).isNull();
+      assertThat(state.readMapVersion()).isZero();
       state.writeCredential(fetchCredential(null).credential());
       state.writeMapVersion(1);
     }
@@ -192,6 +199,7 @@ class StateDamageTest extends ViewerFixture {
 
   private void storeMapVersion() throws IOException {
     try (StateDirectory state = StateDirectory.open(stateDirectory)) {
+      state.writeCredential(fetchCredential(null).credential());
       state.writeMapVersion(MAP_VERSION);
     }
   }

@@ -184,6 +184,7 @@ public final class StateDirectory implements AutoCloseable {
       LOGGER.warn(
           "Using a temporary peer id; cannot read the stored one: {}", readFailure.toString());
       isIdentityUnreadable = true;
+      mapVersion = 0;
       return;
     }
     try {
@@ -191,6 +192,10 @@ public final class StateDirectory implements AutoCloseable {
       if (credential == null && Files.exists(directory.resolve("credential"))) {
         LOGGER.warn("Starting with a new peer id, because {} is damaged", directory);
         deleteCredential();
+      }
+      if (credential == null) {
+        // The version bound the lost peer id. The next id may be of a cluster with a lower one.
+        mapVersion = 0;
       }
       // Written even if intact, to learn now whether later versions can be stored.
       SecretFiles.writeSecret(prepareFile("map-version-copy"), formatCopy(mapVersion));
