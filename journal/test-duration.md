@@ -26,3 +26,8 @@ Not done:
 - **Spin's verifier at `-O1`:** 4 s less for each of the two large mutants, 1 s more for each of the others.
 - **A class data archive for child JVMs:** a tracker starts in about 3 CPU-seconds, a quarter of it class loading. The tests' class path has directories, which an archive does not allow.
 - **Two forks for the crash tests:** both would compete at normal priority with trackers whose election timeout is 500 ms.
+
+## On 32 cores
+
+At dc6fd203 the script took 1,251 s on an idle 32-core machine, because each group ran one test class at a time. With one Surefire fork for every five cores it took 415 s and passed,
+at idle priority on a machine whose load average was 30 to 90 (one run each). Below ten cores nothing changes. Ports come from `PortBlock`, which already locks across processes.
