@@ -114,7 +114,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
 - [control-1: emptied founders found a second cluster](bugs/control-1.md)
 - [history-8: a drill's deletion destroys a file of a production cluster that was itself restored](bugs/history-8.md)
-- [K3: a forced recovery replaces a newer copy, and a sole survivor's old disk leads](bugs/K3.md)
 - [K7: rolled-back or empty trackers can reuse a title id](bugs/K7.md)
 - [K8: a restore can give lower routing and map versions than clients hold](bugs/K8.md)
 - [K12: a restart beside a dead voter stops the group](bugs/K12.md)
@@ -137,7 +136,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [repeated-growth: the shards' shares exceed the heap after `shard grow`](bugs/repeated-growth.md)
 - [retained-5: two losses misorder an old tracker's publication](bugs/retained-5.md)
 - [reuse-2: a replaced title with a reused id stays outside the catalogue](bugs/reuse-2.md)
-- [splits-3: an upgrade changes a stored version's costs under the same tag](bugs/splits-3.md)
 - [twin-5: a second founding accepts writes after contact if its leader was removed from the first](bugs/twin-5.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
@@ -255,6 +253,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [duplicate-node-id: a second process with a running tracker's id joins the cluster](bugs/duplicate-node-id.md)
 - [early-drain: `node drain` says "drained" after a missed poll](bugs/early-drain.md)
 - [empty-forwarded-hop: an empty element in a forwarded header hides the viewer's address](bugs/empty-forwarded-hop.md)
+- [failed-pairs: later failures displace an unexpired failed pair](bugs/failed-pairs.md)
 - [feeds-1: an outage of all admin listeners made every tracker unready](bugs/feeds-1.md)
 - [feeds-2: a refused second process forms a quorum after a pause of the first](bugs/feeds-2.md)
 - [feeds-3: `map diff` compared with the wrong version](bugs/feeds-3.md)
@@ -296,6 +295,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [history-6: returned records undo a `publish` of the backup's own content](bugs/history-6.md)
 - [history-7: `publish --replace` after a restore erased a withdrawal that was returned later](bugs/history-7.md)
 - [history-9: after a restore, a replaced title is never deleted](bugs/history-9.md)
+- [https-outage: HTTPS viewers hide a tracker that gets no datagrams](bugs/https-outage.md)
 - [hung-successor: one hung file keeps all replaced titles of a server from expiring](bugs/hung-successor.md)
 - [ids-1: a server's visit to a second cluster stops production's title](bugs/ids-1.md)
 - [ids-2: the restore after a reused id brings back older content](bugs/ids-2.md)
@@ -307,6 +307,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [impossible-titles: an impossible title name or id looks like a tracker outage](bugs/impossible-titles.md)
 - [K1: a removal and an emptied disk lose an acknowledged map](bugs/K1.md)
 - [K2: a forgotten vote can give one term two leaders](bugs/K2.md)
+- [K3: a forced recovery replaces a newer copy, and a sole survivor's old disk leads](bugs/K3.md)
 - [K5: unexplained violations in runs with a lagging generator](bugs/K5.md)
 - [K9: a running viewer kept its cache and map version under a new peer id](bugs/K9.md)
 - [K10: late accusers did not ban a corrupt peer](bugs/K10.md)
@@ -507,10 +508,12 @@ One file for each design decision: the problem, every option with its numbers, a
 - [shard-growth-limit: `shard grow 4096` is accepted and cannot be undone](bugs/shard-growth-limit.md)
 - [shared-admin-url: one disk counts twice toward a map's majority](bugs/shared-admin-url.md)
 - [silent-upstream-stream: an update stream that delivered nothing was never replaced by polling](bugs/silent-upstream-stream.md)
+- [slot-count: the status page shows more slots than the servers have](bugs/slot-count.md)
 - [slow-copies: a copy or a manifest on a slow path never completes](bugs/slow-copies.md)
 - [slow-elections: no election succeeds on slow disks](bugs/slow-elections.md)
 - [splits-1: a change in DNS stops a healthy cluster](bugs/splits-1.md)
 - [splits-2: a patch could not copy a cost from a renamed PID](bugs/splits-2.md)
+- [splits-3: an upgrade changes a stored version's costs under the same tag](bugs/splits-3.md)
 - [splits-4: one ALTO stream made every backup of a large map fail](bugs/splits-4.md)
 - [stale-pacing: the gateway paced cached segments by an old estimate](bugs/stale-pacing.md)
 - [stale-rejection: a stale account service's 401 overrules another service](bugs/stale-rejection.md)

@@ -12,6 +12,10 @@ Found by a model testing the lists, as [core-11](core-11.md) with a peer. After 
 
 **Second fix.** A viewer of a title with smaller pieces still missed a peer's last short run. Such peers now stay in the index of busy ones, which `Ranker.findBusyPeerWithWindow` searches before a list is refused.
 
-**What remains.** A shard reads up to 2,048 such peers once in 10 ms ([leases-5](leases-5.md)), and otherwise about 64, so that a shortage of servers cannot overload it. Each repetition reads others.
+**Third fix.** That search read up to 2,048 busy peers once in 10 ms ([leases-5](leases-5.md)), and otherwise about 64, because nearly every busy peer has a useless fragment. So a shard that refused many lists missed the one useful window.
+Each range in the index now has its peer's longest free window, and each node a bound on those below it (`FreeWindow`). A hopeless search ends at the root, so the short search is gone. A range takes 4 more bytes.
 
-**Tests.** `ShardAnswerTest.slowViewerDoesNotHideAPeersFreeWindow` and `titleWithLargerPiecesDoesNotHideAPeersFreeWindow`. The reproduction has no refusal.
+My first bound was the window's bytes alone. Beside 3,000 peers whose fragments fitted the piece but not the setup and the guard, the search still ended at its limit. With the duration too, those are skipped.
+Like every search, it gives up after 2,048 peers that fit but are unsuitable for another reason.
+
+**Tests.** `ShardAnswerTest.slowViewerDoesNotHideAPeersFreeWindow` and `titleWithLargerPiecesDoesNotHideAPeersFreeWindow`. The reproduction has no refusal. `peersLastFreeWindowIsFoundRightAfterRefusals` fails without the third fix.

@@ -15,13 +15,20 @@ Members store those, and one with an empty disk learns them from its own survey.
 My first version kept the incarnations only in memory, so a restart of all others admitted both processes again.
 
 **Cost and limits.** 10 bytes in each Raft message, and one file write for each group at another member's restart. The survey does not wait for that write, so a power loss of all members just then loses it.
-Trackers of earlier releases neither send nor check them.
+Waiting for it would let one hung disk stop a group whose other follower restarts.
 
 **Three gaps** that a model testing this fix found by reading. None was shown on real trackers.
 
 - A member kept 64 incarnations for each node, so a replica that restarted that often, as on a full disk, evicted the frozen host's entry. A process now numbers its incarnations consecutively, and takes one entry (`IncarnationGuardTest`).
-  64 restarts of the whole process still evict it.
+  64 restarts of the whole process still evicted it.
 - A failed write of the file was repeated only at the next change. Now it is every 2 s (`RecoveryTest.failedWriteOfIncarnationsIsRepeated`).
 - An append that was admitted just before a survey could be stored after its answer, and acknowledged. The sender is now checked again before the response. `RecoveryTest.appendThatIsStoredAfterItsSenderWasReplacedIsNotAcknowledged` forces that order, and fails without the second check.
+
+**Two more gaps**, which both gave a second quorum.
+
+- The limit of 64 is gone. An entry takes 13 bytes, so a crash every 10 s for a week adds 0.8 MB to a group's file and survey. A counter for each node would stay small, but an emptied disk has no counter, and dc6fd203 could not take part.
+  `IncarnationGuardTest.restartsOfTheReplacementsProcessEvictNoIncarnation` fails with the limit.
+- A fenced member misses the replacement's survey, and surveys nobody when it becomes a voter again, so it still accepted the old process. The leader now sends its entries to the members before and after each change.
+  `RecoveryTest.voterThatWasFencedDuringAReplacementRefusesTheReplacedReplica` commits an entry with the replaced replica without that.
 
 **Tests.** Both cases of `RecoveryTest.replacedReplicaThatStillRunsFormsNoQuorum` fail if nothing is superseded. The reproduction passes.

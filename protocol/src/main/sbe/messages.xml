@@ -1,7 +1,10 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!--
   The plaintext of datagrams; docs/protocol.md specifies the meaning of each field. An optional part
-  is a group of 0 or 1 entries. To stay compatible, only append fields to a block.
+  is a group of 0 or 1 entries. To stay compatible, only append fields to a block, raise the schema's
+  version, and give them that sinceVersion. Readers accept a higher version than their own.
+
+  Version 0: the layout of release dc6fd203.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="com.sowatch.protocol.sbe"
                    id="1" version="0" byteOrder="bigEndian">

@@ -20,6 +20,7 @@ import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.RejectionCause;
+import com.sowatch.protocol.sbe.MessageHeaderEncoder;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
@@ -132,6 +133,22 @@ class CodecTest {
 
     assertThat(sealReply(largest).remaining())
         .isLessThanOrEqualTo(3 * client.sealExchange(VIEWER, null, smallest).remaining());
+  }
+
+  @Test
+  void messagesOfALaterSchemaVersionAreAccepted() throws RejectedException {
+    byte[] request = encodePlaintext(exchange);
+    byte[] response = encodePlaintext(reply);
+    for (byte[] plaintext : List.of(request, response)) {
+      new MessageHeaderEncoder()
+          .wrap(new ArrayBuffer(plaintext), 0)
+          .version(MessageHeaderEncoder.SCHEMA_VERSION + 1);
+    }
+
+    assertThat(tracker.openExchange(sealPlaintext(request, true), NOW_SECOND).getExchange())
+        .isEqualTo(exchange);
+    assertThat(client.openReply(VIEWER.sessionKey(), sealPlaintext(response, false)))
+        .isEqualTo(reply);
   }
 
   @Test
