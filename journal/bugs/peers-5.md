@@ -13,3 +13,15 @@ Found by a model testing peers and the SDK. A follower was cut off between `with
 **Cost.** A real withdrawal that only a stale tracker reports binds seconds later. A viewer that never reached a current tracker stopped wrongly until the fix of [leases-3](leases-3.md). For servers, see [peers-1](peers-1.md).
 
 **Tests.** `ViewerAccessTest.currentTrackerOverrulesTheWithdrawalOfAStaleOne`, `LocationOutageTest.trackerThatMissedAnUndoWithdrawsNothing` and `DataPlaneTest.withdrawalFromAnUnconfirmedPolicyIsFlagged`. In one run of the reproduction, none of 8 viewers stopped.
+
+## The last case
+
+A viewer that reached neither a current tracker nor a current account service still stopped, although a server within its reach had applied the undo, and would have served it.
+
+**Fix.** After a stale tracker's refusal, the viewer asks up to 8 of the descriptor's servers for the piece after the title's last. That takes no slot, and the 404 has the version of the server's record. A version above the withdrawal's proves the undo.
+A stale account service's 410 has no version, so only a server that a current tracker confirmed within 11 s overrules it, and the viewer checks again every 15 s. Reading the version from ordinary piece responses was rejected: a viewer that plays from its cache sends no request.
+
+**What no design can fix.** Suppose that no party within the viewer's reach has seen the undo. Everything that the viewer observes is then the same as in a run without the undo, in which it must stop within 60 s, because it reaches a tracker. So it must stop in both.
+The same holds for opening a title through an account service that has not seen the undo: the viewer has neither a pass nor a server's address.
+
+**Tests.** `ViewerAccessTest.onlyAServerWithALaterUndoOverrulesAStaleTracker` and `onlyACurrentServerOverrulesOnlyAStaleAccountService`. The cases in which playback must go on fail without the probe.

@@ -153,7 +153,7 @@ public final class HttpAccountClient implements AccountClient {
                 ? new AccessRefusedException(prefix + message)
                 : new CredentialRejectedException(prefix + message, isStale);
         case 403 -> new AccessRefusedException(prefix + message);
-        case 410 -> new TitleWithdrawnException(message);
+        case 410 -> new TitleWithdrawnException(message, isStale);
         default -> new IOException(prefix + message);
       };
     }

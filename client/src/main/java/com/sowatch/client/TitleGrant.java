@@ -1,5 +1,7 @@
 package com.sowatch.client;
 
+import com.sowatch.client.transfer.TitleStatusProbe;
+import com.sowatch.client.transfer.TitleStatusProbe.Availability;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Stamp;
@@ -13,6 +15,7 @@ import java.net.SocketTimeoutException;
 import java.nio.channels.AsynchronousCloseException;
 import java.nio.channels.Channel;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,11 +47,15 @@ final class TitleGrant extends RenewalTask {
   /** A tracker that does not flag its catalogue as stale knows every withdrawal of this age. */
   private static final int MAX_CATALOGUE_LAG_MS = 11_000;
 
+  /** The interval of checks while only servers contradict an account service's withdrawal. */
+  private static final int DISPUTED_CHECK_INTERVAL_MS = 15_000;
+
   private static final int MIN_REQUEST_SPACING_MS = 5_000;
   private static final int URGENT_REQUEST_SPACING_MS = 2_000;
 
   private final AccountClient account;
   private final CredentialRenewer credentials;
+  private final TitleStatusProbe statusProbe;
   private final long checkIntervalMs =
       MIN_CHECK_INTERVAL_MS + drawJitterMs(MAX_CHECK_INTERVAL_MS - MIN_CHECK_INTERVAL_MS);
   private final long openedMs;
@@ -75,6 +82,9 @@ final class TitleGrant extends RenewalTask {
   /** The highest record version among the withdrawals behind that deadline. */
   private long staleVersion;
 
+  /** The highest record version at which a server has called the title available. */
+  private long serverVersion;
+
   /** When the latest exchange that a current tracker accepted was first sent. */
   private long confirmedMs = Long.MIN_VALUE;
 
@@ -85,10 +95,16 @@ final class TitleGrant extends RenewalTask {
   private @Nullable String lastFailure;
 
   /** Fetches the title's descriptor. */
-  TitleGrant(AccountClient account, CredentialRenewer credentials, String name) throws IOException {
+  TitleGrant(
+      AccountClient account,
+      CredentialRenewer credentials,
+      TitleStatusProbe statusProbe,
+      String name)
+      throws IOException {
     super("the grant of title \"" + name + "\"", credentials.clockMs);
     this.account = account;
     this.credentials = credentials;
+    this.statusProbe = statusProbe;
     CredentialRenewer.TimedCredential credential = credentials.getUnexpiredCredential();
     long requestMs = clockMs.getAsLong();
     openedMs = requestMs;
@@ -188,8 +204,9 @@ final class TitleGrant extends RenewalTask {
 
   /** Handles a withdrawal from no later than {@code withdrawnMs}, which may have been undone. */
   private void recordStaleWithdrawal(long version, long withdrawnMs, long nowMs) {
-    if (descriptor.stateVersion() > version || confirmedMs > withdrawnMs + MAX_CATALOGUE_LAG_MS) {
-      return; // The account service or a current tracker has proved the undo.
+    if (Math.max(descriptor.stateVersion(), serverVersion) > version
+        || confirmedMs > withdrawnMs + MAX_CATALOGUE_LAG_MS) {
+      return; // The account service, a server or a current tracker has proved the undo.
     }
     long deadlineMs = nowMs + STALE_WITHDRAWAL_DELAY_MS;
     if (openedMs <= withdrawnMs) {
@@ -199,6 +216,12 @@ final class TitleGrant extends RenewalTask {
     staleWithdrawalMs = Math.min(staleWithdrawalMs, deadlineMs);
     requestRenewal();
     limitBackoff(MIN_REQUEST_SPACING_MS);
+  }
+
+  private void enforceStaleWithdrawal(long nowMs) {
+    if (nowMs >= staleWithdrawalMs) {
+      recordWithdrawal();
+    }
   }
 
   /** Returns whether {@code reply} is a withdrawal from a tracker that may have missed its undo. */
@@ -253,8 +276,9 @@ final class TitleGrant extends RenewalTask {
   synchronized void awaitAccess(Duration timeout, Channel reader) throws IOException {
     long startNs = System.nanoTime();
     while (!isClosed()) {
-      checkAccess();
       long nowMs = clockMs.getAsLong();
+      enforceStaleWithdrawal(nowMs);
+      checkAccess();
       detectGap(nowMs);
       if (nowMs < expiryMs && nowMs >= holdEndMs) {
         break;
@@ -282,9 +306,7 @@ final class TitleGrant extends RenewalTask {
   @Override
   synchronized long getDueMs() {
     long nowMs = clockMs.getAsLong();
-    if (nowMs >= staleWithdrawalMs) {
-      recordWithdrawal();
-    }
+    enforceStaleWithdrawal(nowMs);
     detectGap(nowMs);
     return Math.min(dueMs, checkedMs + checkIntervalMs);
   }
@@ -297,10 +319,16 @@ final class TitleGrant extends RenewalTask {
   @Override
   void renew() throws IOException {
     try {
+      verifyStaleWithdrawal();
       renewDescriptorAndCredential();
     } catch (TitleWithdrawnException e) {
-      recordWithdrawal();
+      if (e.isStale() && isConfirmedByAServer()) {
+        scheduleDisputedCheck();
+      } else {
+        recordWithdrawal();
+      }
     } catch (IOException e) {
+      verifyStaleWithdrawal(); // It may have arrived during the request.
       synchronized (this) {
         lastFailure = Urls.redactUrls(String.valueOf(e.getMessage()));
         if (e instanceof AccessRefusedException refused) {
@@ -319,6 +347,37 @@ final class TitleGrant extends RenewalTask {
         notifyAll();
       }
     }
+  }
+
+  /** Drops a stale tracker's withdrawal if a server has a later version of the title's record. */
+  private void verifyStaleWithdrawal() throws IOException {
+    synchronized (this) {
+      if (staleWithdrawalMs == Long.MAX_VALUE) {
+        return;
+      }
+    }
+    long version = probeServers().stream().mapToLong(Availability::version).max().orElse(0);
+    synchronized (this) {
+      serverVersion = Math.max(serverVersion, version);
+      if (serverVersion > staleVersion) {
+        staleWithdrawalMs = Long.MAX_VALUE;
+      }
+    }
+  }
+
+  /** An account service's 410 has no version, so only a recent confirmation overrules it. */
+  private boolean isConfirmedByAServer() throws IOException {
+    return probeServers().stream()
+        .anyMatch(availability -> availability.ageSeconds() < MAX_CATALOGUE_LAG_MS / 1_000);
+  }
+
+  private synchronized void scheduleDisputedCheck() {
+    lastFailure = "the account service calls the title withdrawn";
+    dueMs = clockMs.getAsLong() + DISPUTED_CHECK_INTERVAL_MS;
+  }
+
+  private List<Availability> probeServers() throws IOException {
+    return Futures.awaitResult(statusProbe.probeServers(descriptor), Duration.ofMinutes(1));
   }
 
   /** A 401 is a refusal only if a new credential gets one too. */

@@ -162,7 +162,10 @@ public final class Viewer implements AutoCloseable {
 
   /** Uses another thread, because an application's account client may ignore interrupts. */
   private TitleGrant fetchGrant(String name) throws IOException {
-    var fetch = new FutureTask<>(() -> new TitleGrant(options.selectAccount(), credentials, name));
+    var fetch =
+        new FutureTask<>(() ->
+            new TitleGrant(
+                options.selectAccount(), credentials, session.createStatusProbe(), name));
     grantFetch = fetch;
     if (isClosed) {
       throw new ClosedChannelException();

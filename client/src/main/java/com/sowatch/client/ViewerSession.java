@@ -10,6 +10,7 @@ import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.client.storage.StateDirectory;
 import com.sowatch.client.transfer.Downloader;
 import com.sowatch.client.transfer.PeerPaths;
+import com.sowatch.client.transfer.TitleStatusProbe;
 import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -158,6 +159,10 @@ final class ViewerSession
             MonotonicClock::readMs,
             this);
     agentTransport = options.interceptor.wrapTransport(transport, eventLoop);
+  }
+
+  TitleStatusProbe createStatusProbe() {
+    return new TitleStatusProbe(eventLoop, downloader);
   }
 
   ManifestProvider getManifests() {

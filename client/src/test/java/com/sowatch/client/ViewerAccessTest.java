@@ -211,6 +211,44 @@ class ViewerAccessTest extends ViewerFixture {
     assertThat(title.isOpen()).isEqualTo(isOpenExpected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"404, 11, true", "404, 9, false", "410, 11, false"})
+  void onlyAServerWithALaterUndoOverrulesAStaleTracker(
+      int status, long version, boolean isOpenExpected) throws Exception {
+    startServer(Behavior.HONEST);
+    OpenTitle title = startViewer().openTitle("title");
+    isAccountReachable = false;
+    serverStatus = status;
+    serverVersion = version;
+
+    title.getGrant().recordReply(createStaleWithdrawal(0));
+    assertThatThrownBy(title.getGrant()::renew).hasMessage("cannot connect");
+    title.getGrant().recordReply(createStaleWithdrawal(0));
+    suspendedMs.addAndGet(31_000);
+    title.getGrant().getDueMs();
+
+    assertThat(title.isOpen()).isEqualTo(isOpenExpected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 5, true", "true, 20, false", "false, 5, false"})
+  void onlyACurrentServerOverrulesOnlyAStaleAccountService(
+      boolean isStale, long ageSeconds, boolean isOpenExpected) throws Exception {
+    startServer(Behavior.HONEST);
+    OpenTitle title = startViewer().openTitle("title");
+    isWithdrawn = true;
+    isAccountStale = isStale;
+    serverVersion = 11;
+    serverAgeSeconds = ageSeconds;
+
+    title.getGrant().renew();
+    assertThat(title.isOpen()).isEqualTo(isOpenExpected);
+
+    serverStatus = 410;
+    suspendedMs.addAndGet(15_000);
+    await().until(() -> !title.isOpen());
+  }
+
   private static Reply createStaleWithdrawal(long ageMs) {
     return createReply(Refusal.createWithdrawal(0, ageMs, WITHDRAWAL_VERSION)).withStaleCatalogue();
   }

@@ -80,7 +80,11 @@ abstract class ViewerFixture implements AccountClient, ViewerListener {
   Manifest manifest;
   DatagramSocket silentTracker;
   volatile boolean isWithdrawn;
+  volatile boolean isAccountStale;
   volatile long stateVersion;
+  volatile int serverStatus = 404;
+  volatile long serverVersion;
+  volatile long serverAgeSeconds = 1_000;
   volatile long peerId = 1;
   long validitySeconds = 3_600;
   volatile boolean isAccountReachable = true;
@@ -115,7 +119,7 @@ abstract class ViewerFixture implements AccountClient, ViewerListener {
     descriptorCredential = credential;
     descriptorCount.incrementAndGet();
     if (isWithdrawn) {
-      throw new TitleWithdrawnException("withdrawn");
+      throw new TitleWithdrawnException("withdrawn", isAccountStale);
     }
     Endpoint tracker =
         Endpoint.fromAddress(silentTracker.getLocalAddress(), silentTracker.getLocalPort());
@@ -247,12 +251,20 @@ abstract class ViewerFixture implements AccountClient, ViewerListener {
     resources.<AutoCloseable>push(() -> server.stop(0));
     server.createContext("/v1/titles/5/manifest", exchange -> sendManifest(exchange, behavior));
     server.createContext("/v1/titles/5/pieces/0", exchange -> sendPiece(exchange, behavior));
+    server.createContext("/v1/titles/5/pieces/1", this::sendTitleStatus);
     server.start();
     servers.add(
         new ServerAddress(
             servers.size(),
             Endpoint.fromSocketAddress(server.getAddress()),
             MockServers.FINGERPRINT));
+  }
+
+  void sendTitleStatus(HttpExchange exchange) throws IOException {
+    exchange.getResponseHeaders().set(PieceProtocol.VERSION_HEADER, "" + serverVersion);
+    exchange.getResponseHeaders().set(PieceProtocol.AGE_HEADER, "" + serverAgeSeconds);
+    exchange.sendResponseHeaders(serverStatus, -1);
+    exchange.close();
   }
 
   void sendManifest(HttpExchange exchange, Behavior behavior) throws IOException {

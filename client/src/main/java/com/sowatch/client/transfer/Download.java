@@ -48,6 +48,12 @@ public final class Download {
   /** The response's HTTP status, or 0. */
   int status;
 
+  /** The response's {@link PieceProtocol#VERSION_HEADER}, or 0. */
+  long titleVersion;
+
+  /** The response's {@link PieceProtocol#AGE_HEADER}, or {@link Long#MAX_VALUE}. */
+  long ageSeconds = Long.MAX_VALUE;
+
   /** The shortest round trip of the TCP connection's handshakes, or 0. */
   int roundTripMs;
 

@@ -1,6 +1,7 @@
 package com.sowatch.client.transfer;
 
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.source.http.PieceProtocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -97,6 +98,8 @@ class ResponseReader extends SimpleChannelInboundHandler<HttpObject> {
     if (message instanceof HttpResponse response) {
       isKeepAlive = HttpUtil.isKeepAlive(response);
       current.status = response.status().code();
+      current.titleVersion = parseHeader(response, PieceProtocol.VERSION_HEADER, 0);
+      current.ageSeconds = parseHeader(response, PieceProtocol.AGE_HEADER, Long.MAX_VALUE);
       return current.status == (current.offset > 0 ? 206 : 200)
           && current.acceptContentLength(HttpUtil.getContentLength(response, -1L));
     }
@@ -106,5 +109,10 @@ class ResponseReader extends SimpleChannelInboundHandler<HttpObject> {
     }
     current.appendBytes(content);
     return true;
+  }
+
+  private static long parseHeader(HttpResponse response, String name, long defaultValue) {
+    String text = response.headers().get(name);
+    return text != null && text.matches("[0-9]{1,18}") ? Long.parseLong(text) : defaultValue;
   }
 }
