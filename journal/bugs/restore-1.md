@@ -17,7 +17,7 @@ which tracker stops meanwhile. The new leader adopts the better table by epoch, 
 **Cost.** One write for each control election.
 
 **Tests.** `TermOpeningTest` fails if the term is not compared. `MembershipFaultTest.recoveryKeepsAcknowledgedWriteThatOnlyCopyHas` has the first case on processes. Both reproductions pass in 3 of 3 runs. The first had to read the copies with `allow_stale`, since a plain read now needs a quorum:
-the running trackers cannot tell lost voters from a partition, and a stale policy says that a blocked peer is absent. `tools/check-forced-recovery` is that reproduction, with its real partition. It passes, and fails on ec8b68cd (one run each).
+the running trackers cannot tell lost voters from a partition, and a stale policy says that a blocked peer is absent. `system-tests/restore/recovery_drops_write_on_running_trackers.py` is that reproduction, with its real partition. It passes, and fails on ec8b68cd (one run each).
 It takes a minute, so CI only lints it.
 
 **Why the unchanged reproduction cannot pass.** Its only failing step is a plain `GET /v1/policy` on the three survivors, after both other voters are destroyed and before `node recover`. It uses the result only for a count that it prints.

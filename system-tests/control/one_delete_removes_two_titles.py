@@ -1,4 +1,5 @@
-"""One deletion must take effect once, and must not delete a title that was registered after it.
+"""control-2: one deletion must take effect once, and must not delete a title that was registered
+after it.
 
 One DELETE request goes to a follower, whose responses from the other trackers are lost for 3.5 s.
 The deletion commits at once. A second client sees through the leader that the name is free, and
