@@ -205,8 +205,8 @@ class Checker:
                 self.report_violation(
                     "durability_sequence",
                     event,
-                    f"(peer, incarnation, shard) {session}: "
-                    f"holdings_sequence {stored_sequence}, expected at least {expected_sequence}",
+                    f"(peer, incarnation, shard) {session}: holdings_sequence {stored_sequence}, "
+                    f"expected at least {expected_sequence}",
                 )
             elif is_audit:
                 self.counts["audits checked"] += 1
@@ -220,9 +220,8 @@ class Checker:
                     self.report_violation(
                         "durability_content",
                         event,
-                        f"(peer, incarnation, shard) {session}: "
-                        f"stored {stored} at holdings_sequence {stored_sequence}, expected "
-                        f"{expected}",
+                        f"(peer, incarnation, shard) {session}: stored {stored} at "
+                        f"holdings_sequence {stored_sequence}, expected {expected}",
                     )
         if not is_audit:
             registration.acknowledged_sequence.add_value(event["time"], stored_sequence)
@@ -244,8 +243,8 @@ class Checker:
                 self.report_violation(
                     check,
                     event,
-                    f"peer {event['peer_id']} got map_version {version} from shard "
-                    f"{shard_id}, expected at least {expected}",
+                    f"peer {event['peer_id']} got map_version {version} from shard {shard_id}, "
+                    f"expected at least {expected}",
                 )
             if event["is_accepted"] or check == "map_version_shard":
                 versions.add_value(event["time"], version)
@@ -398,8 +397,8 @@ class Checker:
         self.report_violation(
             "unreported_pieces",
             event,
-            f"source {source_id} had not reported title {demand['title_id']} "
-            f"pieces [{first_piece}, {end_piece}) to shard {shard_id}",
+            f"source {source_id} had not reported title {demand['title_id']} pieces "
+            f"[{first_piece}, {end_piece}) to shard {shard_id}",
         )
 
     def check_slots(self, event, request, assignment):
@@ -441,8 +440,8 @@ class Checker:
             self.report_violation(
                 "slots",
                 event,
-                f"source {source_id} has {lease_count} usable leases in one cell and "
-                f"{slot_limit} slots: {dict(list(leases.items())[:6])}",
+                f"source {source_id} has {lease_count} usable leases in one cell and {slot_limit} "
+                f"slots: {dict(list(leases.items())[:6])}",
             )
 
     def check_no_source_refusal(self, event, request):
@@ -496,8 +495,8 @@ class Checker:
             self.report_violation(
                 "overload_silence",
                 event,
-                f"at {event['rate']} joins/s, {unanswered_count} of "
-                f"{unserved_count} unserved requests got no reply",
+                f"at {event['rate']} joins/s, {unanswered_count} of {unserved_count} unserved "
+                "requests got no reply",
             )
 
     def handle_fault(self, event):
@@ -506,9 +505,8 @@ class Checker:
             self.report_violation(
                 "recovery",
                 event,
-                f"after {event['name']}: is_ready {event['is_ready']} "
-                f"{event['ready_seconds']:.0f} s after the repair; exited trackers "
-                f"{event['exited_ids']}",
+                f"after {event['name']}: is_ready {event['is_ready']} {event['ready_seconds']:.0f} "
+                f"s after the repair; exited trackers {event['exited_ids']}",
             )
 
     def find_longest_gaps(self, part, fault):
@@ -531,9 +529,8 @@ class Checker:
             list_gap = max(self.find_longest_gaps("list", fault), default=0)
             self.fault_rows.append(
                 f"{fault['started_at']:7.0f} {fault['name']:38} "
-                f"{fault['repaired_at'] - fault['started_at']:8.1f} "
-                f"{max(gaps, default=0):8.1f} {list_gap:8.1f} "
-                f"{sum(gap > MAX_TOLERATED_GAP_SECONDS for gap in gaps):11} "
+                f"{fault['repaired_at'] - fault['started_at']:8.1f} {max(gaps, default=0):8.1f} "
+                f"{list_gap:8.1f} {sum(gap > MAX_TOLERATED_GAP_SECONDS for gap in gaps):11} "
                 f"{fault['ready_seconds']:8.1f} {fault['steal_share']:9.0%}"
             )
             if fault["is_tolerated"] and list_gap > MAX_TOLERATED_GAP_SECONDS:
@@ -546,8 +543,7 @@ class Checker:
     def format_report(self):
         lines = [
             f"{'start_s':>7} {'fault':38} {'length_s':>8} {'ack_gap':>8} {'list_gap':>8} "
-            f"{'shards_down':>11} "
-            f"{'ready_s':>8} {'cpu_steal':>9}"
+            f"{'shards_down':>11} {'ready_s':>8} {'cpu_steal':>9}"
         ]
         lines += self.fault_rows
         lines += [f"{name}: {count}" for name, count in sorted(self.counts.items())]

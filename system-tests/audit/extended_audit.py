@@ -12,13 +12,13 @@ Added operator actions, at random during every fault: each policy lever and its 
 splits, `explain`. Added faults: grow_shards_during_failover, drain_leader, wait_quietly. The leak
 checks need a term of 37 s, which the last one gives.
 
-Checked promises: B2 to B5, C1, C2, C4, C6 to C11, C13, C14, C19 (bans only), A1 to A3 (at
-trackers), A7, A8, O16, and in part C16 (servers are never paced), C18 (no refusal below the rate),
-C23 (routes) and R13 (fallbacks are served). C5 is checked from min_map_version. An exception in a
-shard is found in the trackers' logs. R16 and O17 are exercised under these checks, but not timed.
-Not checked: B1, C3 and C12 (no transfers), B6 to B8, C15, C17 and C22 (scale), C20, C21, C24, and
-the count on a shared endpoint. B5_free_server judges one shard's budget;
-core/no_source_beside_idle_server.py judges real servers' slots over all shards.
+Added checks: lease limits and leaks; stale echoes and incomplete updates; endpoints and pairs of
+reachability classes; passes, ticket keys, incarnations and datagram lengths; withdrawals, bans, and
+each lever and its undo; retry times, routes and fallbacks; that servers are never paced and no
+client is refused below its rate; and that no shard throws, from the trackers' logs. free_server
+judges one shard's budget; core/no_source_beside_idle_server.py judges real servers over all shards.
+
+Not checked: transfers, behavior at scale, backoffs, ranking, and the count on a shared endpoint.
 """
 
 from harness.script import run_test

@@ -1,6 +1,4 @@
-"""Checks a history of extended_clients.py. Each added check is named after its promise;
-extended_audit.py lists them.
-"""
+"""Checks a history of extended_clients.py. extended_audit.py lists the added checks."""
 
 import collections
 import math
@@ -233,7 +231,7 @@ class ExtendedChecker(Checker):
             and length > 3 * 124
             and length > min(1400, 3 * len(LENGTH_CREDENTIAL.seal_exchange(request["exchange"])))
         ):
-            self.report_violation("A7_datagram_length", event, f"a reply has {length} bytes")
+            self.report_violation("datagram_length", event, f"a reply has {length} bytes")
         # Servers learn of added shards about 1 s before those have a route.
         if (
             reason in ("NOT_LEADER", "WRONG_SHARD")
@@ -241,21 +239,21 @@ class ExtendedChecker(Checker):
             and reply["shard_id"] < SHARD_COUNT
         ):
             self.report_violation(
-                "C23_route", event, f"{reason} from shard {reply['shard_id']} has no route"
+                "route", event, f"{reason} from shard {reply['shard_id']} has no route"
             )
         if (
             reason not in (None, "WRONG_SHARD", "ECHO_REQUIRED")
             and not reply["refusal"]["retry_after_ms"]
         ):
-            self.report_violation("C11_retry_time", event, f"{reason} has no retry time")
+            self.report_violation("retry_time", event, f"{reason} has no retry time")
         if reason == "WRONG_SHARD" and request["exchange"]["demand"]["is_fallback"]:
-            self.report_violation("R13_fallback", event, "a demand with is_fallback was redirected")
+            self.report_violation("fallback", event, "a demand with is_fallback was redirected")
         if reason == "RATE_LIMITED" and not self.clients[event["peer_id"]]["is_probe"]:
             self.report_violation(
-                "C18_rate_limit", event, f"peer {event['peer_id']} is below the rate limit"
+                "rate_limit", event, f"peer {event['peer_id']} is below the rate limit"
             )
         if reply["pace_ms"] and self.clients[event["peer_id"]]["is_server"]:
-            self.report_violation("C16_paced_server", event, f"pace_ms is {reply['pace_ms']}")
+            self.report_violation("paced_server", event, f"pace_ms is {reply['pace_ms']}")
         advice = reply.get("cache_advice", {})
         self.counts["wake requests"] += advice.get("wake_shard_id") is not None
         self.counts["copy orders"] += bool(advice.get("copy_order"))
@@ -271,7 +269,7 @@ class ExtendedChecker(Checker):
             and reason not in ("NOT_GRANTED", "TITLE_WITHDRAWN")
         ):
             self.report_violation(
-                "A1_grant", event, f"a demand without a valid pass got {event['reply']}"
+                "grant", event, f"a demand without a valid pass got {event['reply']}"
             )
         title_id = (
             exchange.get("access_pass") and decode_access_pass(exchange["access_pass"])["title_id"]
@@ -280,10 +278,10 @@ class ExtendedChecker(Checker):
             self.counts["exchanges 60 s after a withdrawal"] += 1
             if reason != "TITLE_WITHDRAWN":
                 self.report_violation(
-                    "A2_A3_withdrawal", event, f"withdrawn title {title_id} got {event['reply']}"
+                    "withdrawal", event, f"withdrawn title {title_id} got {event['reply']}"
                 )
         if reason == "TITLE_WITHDRAWN" and self.is_lever_off("withdrawn-titles", title_id, request):
-            self.report_violation("O16_undo", event, f"title {title_id} is not withdrawn")
+            self.report_violation("undo", event, f"title {title_id} is not withdrawn")
 
     def check_incarnation(self, event, request):
         """A source with stored holdings is known to every leader, so its next incarnation needs an
@@ -309,7 +307,7 @@ class ExtendedChecker(Checker):
             for other in requests
         ):
             self.report_violation(
-                "A8_incarnation", event, f"peer {event['peer_id']} was acknowledged without an echo"
+                "incarnation", event, f"peer {event['peer_id']} was acknowledged without an echo"
             )
 
     def record_accusations(self, event, request):
@@ -399,10 +397,10 @@ class ExtendedChecker(Checker):
                 )
                 if lease_count > limit:
                     self.report_violation(
-                        "C4_lease_leak",
+                        "lease_leak",
                         event,
-                        f"source {event['peer_id']} is charged {lease_count} leases in "
-                        f"shard {event['reply']['shard_id']}, expected at most {limit}",
+                        f"source {event['peer_id']} is charged {lease_count} leases in shard "
+                        f"{event['reply']['shard_id']}, expected at most {limit}",
                     )
 
         if lease_count and not self.clients[event["peer_id"]]["is_probe"]:
@@ -464,11 +462,10 @@ class ExtendedChecker(Checker):
                     )
                     if lease_count < budget:
                         self.report_violation(
-                            "B5_free_server",
+                            "free_server",
                             event,
-                            f"peer {event['peer_id']} got NO_SOURCE from shard {shard_id}; "
-                            f"server {server_id} has budget {budget} and at most {lease_count} "
-                            "leases",
+                            f"peer {event['peer_id']} got NO_SOURCE from shard {shard_id}; server "
+                            f"{server_id} has budget {budget} and at most {lease_count} leases",
                         )
 
         if budgets:
@@ -523,8 +520,8 @@ class ExtendedChecker(Checker):
         self.report_violation(
             "unreported_pieces",
             event,
-            f"source {source_id} had not reported title {title_id} "
-            f"pieces [{first_piece}, {end_piece}) to shard {event['reply']['shard_id']}",
+            f"source {source_id} had not reported title {title_id} pieces [{first_piece}, "
+            f"{end_piece}) to shard {event['reply']['shard_id']}",
         )
 
     def check_assignment(self, event, request, assignment):
@@ -588,8 +585,8 @@ class ExtendedChecker(Checker):
                 self.report_violation(
                     check,
                     event,
-                    f"peer {event['peer_id']} sequence {request['exchange']['sequence']} "
-                    f"got {assignment} from shard {shard_id}",
+                    f"peer {event['peer_id']} sequence {request['exchange']['sequence']} got "
+                    f"{assignment} from shard {shard_id}",
                 )
             candidates = satisfying or candidates
 
@@ -623,7 +620,7 @@ class ExtendedChecker(Checker):
         ]
         if len(terms) >= 2:
             self.report_violation(
-                "C19_ban_across_terms" if len(set(terms)) == len(terms) else "C19_ban",
+                "ban_across_terms" if len(set(terms)) == len(terms) else "ban",
                 event,
                 f"source {source_id} is listed after accusations in terms {terms}",
             )
@@ -723,18 +720,18 @@ class ExtendedChecker(Checker):
             )
 
         return (
-            ("C14_incomplete_update", is_complete),
-            ("C10_C14_stale_echo", is_echo_fresh),
-            ("A5_ticket_key", has_ticket_key),
-            ("C13_endpoint", has_endpoint),
-            ("C2_lease_limit", is_within_lease_limit),
-            ("O16_lever", is_allowed_by_policy),
+            ("incomplete_update", is_complete),
+            ("stale_echo", is_echo_fresh),
+            ("ticket_key", has_ticket_key),
+            ("endpoint", has_endpoint),
+            ("lease_limit", is_within_lease_limit),
+            ("lever", is_allowed_by_policy),
             (
-                "C13_pair_renewed" if is_renewal else "C13_pair",
+                "pair_renewed" if is_renewal else "pair",
                 lambda candidate: is_server or can_connect(request, candidate),
             ),
             (
-                "O16_traversal_same_router" if assignment["local_endpoint"] else "O16_traversal",
+                "traversal_same_router" if assignment["local_endpoint"] else "traversal",
                 is_allowed_by_traversal,
             ),
             ("copier_source", is_allowed_for_copier),

@@ -11,22 +11,22 @@ from history import read_events
 from recording import parse_options, record_history
 
 EXPECTED_CHECKS = {
-    "C14_incomplete_update",
-    "C10_C14_stale_echo",
-    "C2_lease_limit",
-    "C13_endpoint",
-    "C13_pair",
-    "A1_grant",
-    "A5_ticket_key",
-    "A7_datagram_length",
-    "A8_incarnation",
-    "A2_A3_withdrawal",
-    "C4_lease_leak",
-    "B5_free_server",
+    "incomplete_update",
+    "stale_echo",
+    "lease_limit",
+    "endpoint",
+    "pair",
+    "grant",
+    "ticket_key",
+    "datagram_length",
+    "incarnation",
+    "withdrawal",
+    "lease_leak",
+    "free_server",
     "unreported_pieces",
     "durability_content",
-    "C23_route",
-    "O16_lever",
+    "route",
+    "lever",
 }
 
 

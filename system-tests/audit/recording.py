@@ -133,9 +133,8 @@ def record_history(options, workload_class, injector_class):
     if not background:
         publish_first_map(testbed)
     title_ids = [register_title(testbed, f"audit-{index}") for index in range(AUDIT_TITLE_COUNT)]
-    probe_title_id, storm_title_id = register_title(testbed, "probe"), register_title(
-        testbed, "storm"
-    )
+    probe_title_id = register_title(testbed, "probe")
+    storm_title_id = register_title(testbed, "storm")
     group_names = testbed.fetch_group_names()
     workload = workload_class(
         history,

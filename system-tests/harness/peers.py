@@ -14,8 +14,9 @@ from protocol.routing import rank_shards
 
 
 def get_datagram_endpoint(tracker: Tracker, shard_id: int) -> list[Any]:
-    """The tracker's configuration must have a serving_thread_count."""
-    return [tracker.address, DATAGRAM_PORT + shard_id % tracker.config["serving_thread_count"]]
+    """The port is right only if the tracker's configuration has a serving_thread_count."""
+    thread_count = tracker.config.get("serving_thread_count", 1)
+    return [tracker.address, DATAGRAM_PORT + shard_id % thread_count]
 
 
 def get_shard_count(cluster: Cluster) -> int:

@@ -9,10 +9,13 @@ from harness.service import Service
 SERVER_PORT, SERVER_HEALTH_PORT = 7410, 7411
 
 
-def fetch_title_resource(endpoint: str, descriptor: Any, resource: str) -> tuple[int, bytes]:
+def fetch_title_resource(
+    endpoint: str, descriptor: Any, resource: str, **options: Any
+) -> tuple[int, bytes]:
     """Requests `manifest` or `pieces/N` from a server, with the descriptor's access pass."""
     url = f"https://{endpoint}/v1/titles/{descriptor['title']['id']}/{resource}"
-    return send_request(url, headers={"Authorization": f"Sowatch-Pass {descriptor['access_pass']}"})
+    headers = {"Authorization": f"Sowatch-Pass {descriptor['access_pass']}"}
+    return send_request(url, headers=headers, **options)
 
 
 class Server(Service):
