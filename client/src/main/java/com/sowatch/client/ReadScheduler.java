@@ -5,7 +5,7 @@ import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Title;
-import com.sowatch.protocol.content.Track;
+import com.sowatch.protocol.Track;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.HashSet;

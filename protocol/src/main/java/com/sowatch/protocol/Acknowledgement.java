@@ -1,8 +1,5 @@
 package com.sowatch.protocol;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +26,9 @@ public record Acknowledgement(
     int demandWeight,
     List<RangeExtension> extensions,
     List<Holding> storedHoldings,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        long idleCells,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Mapping mapping,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) int returnDelayMs) {
+    @OptionalField(omitsDefault = true) long idleCells,
+    @OptionalField @Nullable Mapping mapping,
+    @OptionalField int returnDelayMs) {
 
   public Acknowledgement {
     Arguments.checkRange("intervalMs", intervalMs, 100, Timing.STAMP_VALIDITY_MS);

@@ -1,7 +1,5 @@
 package com.sowatch.protocol;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +20,12 @@ public record Assignment(
     Endpoint endpoint,
     int endPiece,
     Ticket ticket,
-    @JsonSetter(nulls = Nulls.SET) PathKind pathKind,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Endpoint localEndpoint,
-    @JsonSetter(nulls = Nulls.SET) @Nullable KeyFingerprint keyFingerprint,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) int transferMs,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) int leadSeconds,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) int skippedPieceCount) {
+    @OptionalField PathKind pathKind,
+    @OptionalField @Nullable Endpoint localEndpoint,
+    @OptionalField @Nullable KeyFingerprint keyFingerprint,
+    @OptionalField int transferMs,
+    @OptionalField int leadSeconds,
+    @OptionalField int skippedPieceCount) {
   /** The lead of a source that is neither costly nor scarce. It rides out a failover. */
   public static final int DEFAULT_LEAD_MS = 6_000;
 

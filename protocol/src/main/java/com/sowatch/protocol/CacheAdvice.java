@@ -1,7 +1,5 @@
 package com.sowatch.protocol;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param copyOrder for a copier, a range that it should fetch from peers in its ISP
  */
 public record CacheAdvice(
-    @JsonSetter(nulls = Nulls.SET) @Nullable Integer wakeShardId,
+    @OptionalField @Nullable Integer wakeShardId,
     List<RetentionValue> retentionValues,
-    @JsonSetter(nulls = Nulls.SET) @Nullable RetentionValue copyOrder) {
+    @OptionalField @Nullable RetentionValue copyOrder) {
   /** Keeps the reply within the amplification limit of the shortest exchange with an offer. */
   public static final int MAX_VALUE_COUNT = 12;
 

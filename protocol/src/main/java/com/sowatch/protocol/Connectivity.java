@@ -1,7 +1,5 @@
 package com.sowatch.protocol;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +14,8 @@ public record Connectivity(
     Reachability reachability,
     long mappingCookie,
     boolean isRendezvousRequested,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Endpoint localEndpoint,
-    @JsonSetter(nulls = Nulls.SET) @Nullable KeyFingerprint keyFingerprint) {
+    @OptionalField @Nullable Endpoint localEndpoint,
+    @OptionalField @Nullable KeyFingerprint keyFingerprint) {
   public static final Connectivity NONE =
       new Connectivity(Reachability.UNKNOWN, 0, false, null, null);
 

@@ -1,7 +1,5 @@
 package com.sowatch.protocol;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +23,7 @@ public record Demand(
     long minMapVersion,
     boolean isUrgent,
     boolean isFallback,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Cadence cadence) {
+    @OptionalField @Nullable Cadence cadence) {
   public Demand {
     Arguments.checkRange("titleId", titleId, 0, Limits.MAX_TITLE_ID);
     Arguments.checkRange("firstPiece", firstPiece, 0, Limits.MAX_PIECE_COUNT - 1);

@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
+import java.util.StringJoiner;
 
 /** An IP address and a port. IPv4 addresses are IPv4-mapped, so both families have one form. */
 public record Endpoint(long addressHigh, long addressLow, int port) {
@@ -68,7 +69,7 @@ public record Endpoint(long addressHigh, long addressLow, int port) {
 
   /** Checks this as the {@code alternateAddress} of a listener that is bound to {@code bound}. */
   public void checkAlternateOf(String boundName, Endpoint bound) {
-    if (port == 0 || toSocketAddress().getAddress().isAnyLocalAddress()) {
+    if (port == 0 || hasSameAddress(fromIpv4(0, 0)) || hasSameAddress(new Endpoint(0, 0, 0))) {
       throw new IllegalArgumentException(
           "alternateAddress is " + this + "; expected the HOST:PORT that clients connect to");
     }
@@ -82,10 +83,22 @@ public record Endpoint(long addressHigh, long addressLow, int port) {
     return addressLow == other.addressLow && addressHigh == other.addressHigh;
   }
 
+  /** As {@link InetAddress#getHostAddress} would, which JavaScript lacks. */
   @Override
   public String toString() {
-    InetAddress address = toSocketAddress().getAddress();
-    String host = address.getHostAddress();
-    return (address instanceof Inet6Address ? "[" + host + "]" : host) + ":" + port;
+    boolean isIpv4 = getFamily() == AddressFamily.IPV4;
+    var text =
+        isIpv4 ? new StringJoiner(".", "", ":" + port) : new StringJoiner(":", "[", "]:" + port);
+    if (isIpv4) {
+      for (int shift = 24; shift >= 0; shift -= 8) {
+        text.add(Long.toString((addressLow >>> shift) & 0xff));
+      }
+    } else {
+      for (int shift = 112; shift >= 0; shift -= 16) {
+        long half = shift >= Long.SIZE ? addressHigh : addressLow;
+        text.add(Long.toHexString((half >>> (shift % Long.SIZE)) & 0xffff));
+      }
+    }
+    return text.toString();
   }
 }

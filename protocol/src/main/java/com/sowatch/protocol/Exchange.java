@@ -1,8 +1,5 @@
 package com.sowatch.protocol;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +28,10 @@ public record Exchange(
     @Nullable Demand demand,
     Usage usage,
     int auditFirstScope,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        boolean isRetry,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Connectivity connectivity,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Integer wakeShardId,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        boolean isCopier) {
+    @OptionalField(omitsDefault = true) boolean isRetry,
+    @OptionalField @Nullable Connectivity connectivity,
+    @OptionalField @Nullable Integer wakeShardId,
+    @OptionalField(omitsDefault = true) boolean isCopier) {
   public Exchange {
     if (wakeShardId != null) {
       Arguments.checkRange("wakeShardId", wakeShardId, 0, Limits.MAX_SHARD_COUNT - 1);

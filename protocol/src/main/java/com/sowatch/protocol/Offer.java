@@ -1,8 +1,5 @@
 package com.sowatch.protocol;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +23,10 @@ public record Offer(
     int loadPercent,
     long clockMs,
     HoldingsUpdate update,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Endpoint alternateEndpoint,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        long budgetCells,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        long leaseLimitCells,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        int slotKilobitsPerSecond) {
+    @OptionalField @Nullable Endpoint alternateEndpoint,
+    @OptionalField(omitsDefault = true) long budgetCells,
+    @OptionalField(omitsDefault = true) long leaseLimitCells,
+    @OptionalField(omitsDefault = true) int slotKilobitsPerSecond) {
   public Offer {
     Arguments.checkRange("port", port, 1, 65_535);
     Arguments.checkRange("leaseLimit", leaseLimit, 0, Limits.MAX_SLOT_COUNT);

@@ -3,7 +3,9 @@ package com.sowatch.protocol;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.EnumNamingStrategies;
 import tools.jackson.databind.MapperFeature;
@@ -27,6 +29,7 @@ public final class RecordJson {
   public static JsonMapper.Builder createMapperBuilder(
       ValueDeserializer<Endpoint> endpointDeserializer) {
     return JsonMapper.builder()
+        .annotationIntrospector(new MessageAnnotations())
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
         .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
@@ -35,8 +38,21 @@ public final class RecordJson {
             new SimpleModule()
                 .addSerializer(long.class, new ExactLongSerializer())
                 .addSerializer(Long.class, new ExactLongSerializer())
+                .addSerializer(KeyFingerprint.class, ToStringSerializer.instance)
+                .addDeserializer(KeyFingerprint.class, new FingerprintDeserializer())
                 .addSerializer(Endpoint.class, ToStringSerializer.instance)
                 .addDeserializer(Endpoint.class, endpointDeserializer));
+  }
+
+  private static final class FingerprintDeserializer extends ValueDeserializer<KeyFingerprint> {
+    @Override
+    public KeyFingerprint deserialize(JsonParser parser, DeserializationContext context) {
+      try {
+        return KeyFingerprint.parse(context.readValue(parser, String.class));
+      } catch (IllegalArgumentException e) {
+        throw context.instantiationException(KeyFingerprint.class, e);
+      }
+    }
   }
 
   private static final class ExactLongSerializer extends ValueSerializer<Long> {

@@ -1,8 +1,5 @@
 package com.sowatch.protocol;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +21,9 @@ public record Reply(
     @Nullable SourceList list,
     @Nullable Refusal refusal,
     @Nullable Route route,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) int paceMs,
-    @JsonSetter(nulls = Nulls.SET) @Nullable CacheAdvice cacheAdvice,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        boolean isCatalogueStale)
+    @OptionalField(omitsDefault = true) int paceMs,
+    @OptionalField @Nullable CacheAdvice cacheAdvice,
+    @OptionalField(omitsDefault = true) boolean isCatalogueStale)
     implements TrackerMessage {
   public Reply {
     Arguments.checkRange("paceMs", paceMs, 0, 65_535);

@@ -1,8 +1,5 @@
 package com.sowatch.protocol;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 
 /**
@@ -14,8 +11,7 @@ import java.util.List;
 public record TrackerDirectory(
     long routingVersion,
     List<List<Endpoint>> shardReplicas,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        List<DualStackEndpoint> dualStackEndpoints) {
+    @OptionalField(omitsDefault = true) List<DualStackEndpoint> dualStackEndpoints) {
   /** Two ways to reach one datagram port of a tracker. */
   public record DualStackEndpoint(Endpoint primary, Endpoint alternate) {}
 

@@ -1,8 +1,5 @@
 package com.sowatch.protocol;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 
 /**
@@ -19,8 +16,7 @@ public record Usage(
     int pieceCount,
     int latePieceCount,
     int directKibibytes,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        List<HeldLease> releasedLeases) {
+    @OptionalField(omitsDefault = true) List<HeldLease> releasedLeases) {
   public static final Usage NONE = new Usage(List.of(), List.of(), 0, 0, 0);
 
   public Usage {

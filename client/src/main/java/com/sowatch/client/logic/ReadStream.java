@@ -1,6 +1,6 @@
 package com.sowatch.client.logic;
 
-import com.sowatch.protocol.content.Track;
+import com.sowatch.protocol.Track;
 
 /** Reads that advance through one track. They may come from many short-lived channels. */
 final class ReadStream {

@@ -1,6 +1,6 @@
 package com.sowatch.client.logic;
 
-import com.sowatch.protocol.content.Track;
+import com.sowatch.protocol.Track;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;

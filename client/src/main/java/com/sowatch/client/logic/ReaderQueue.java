@@ -5,7 +5,7 @@ import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
-import com.sowatch.protocol.content.Track;
+import com.sowatch.protocol.Track;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

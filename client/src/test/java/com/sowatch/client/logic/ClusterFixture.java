@@ -3,7 +3,7 @@ package com.sowatch.client.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Title;
-import com.sowatch.protocol.content.Track;
+import com.sowatch.protocol.Track;
 import java.util.List;
 import java.util.stream.IntStream;
 

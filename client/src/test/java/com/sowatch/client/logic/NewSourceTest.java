@@ -6,7 +6,7 @@ import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Title;
-import com.sowatch.protocol.content.Track;
+import com.sowatch.protocol.Track;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

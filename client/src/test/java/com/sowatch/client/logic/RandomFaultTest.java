@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Title;
-import com.sowatch.protocol.content.Track;
+import com.sowatch.protocol.Track;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

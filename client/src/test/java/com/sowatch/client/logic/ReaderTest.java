@@ -3,7 +3,7 @@ package com.sowatch.client.logic;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.protocol.content.Track;
+import com.sowatch.protocol.Track;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;

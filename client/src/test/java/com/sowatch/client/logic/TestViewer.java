@@ -10,7 +10,7 @@ import com.sowatch.protocol.Role;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Title;
-import com.sowatch.protocol.content.Track;
+import com.sowatch.protocol.Track;
 import com.sowatch.source.UploadGate;
 import java.io.IOException;
 import java.io.UncheckedIOException;

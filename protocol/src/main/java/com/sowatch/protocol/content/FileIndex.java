@@ -3,6 +3,7 @@ package com.sowatch.protocol.content;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Track;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

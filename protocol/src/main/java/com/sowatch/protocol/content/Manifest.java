@@ -6,6 +6,7 @@ import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.Track;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

@@ -9,6 +9,8 @@ import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.MessageAnnotations;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Refusal;
@@ -117,9 +119,16 @@ public final class ExchangeJson {
     addConversion(module, Endpoint.class, String.class, Endpoint::toString, Endpoint::parse);
     addConversion(
         module, Ticket.class, String.class, TicketText::formatTicket, TicketText::parseTicket);
+    addConversion(
+        module,
+        KeyFingerprint.class,
+        String.class,
+        KeyFingerprint::toString,
+        KeyFingerprint::parse);
     addConversion(module, RangeSet.class, int[].class, ExchangeJson::listBounds, RangeSet::of);
     JsonMapper.Builder builder =
         JsonMapper.builder()
+            .annotationIntrospector(new MessageAnnotations())
             .addModule(module)
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sowatch.protocol.Track;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;

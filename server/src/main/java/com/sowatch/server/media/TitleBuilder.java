@@ -2,9 +2,9 @@ package com.sowatch.server.media;
 
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.Track;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
-import com.sowatch.protocol.content.Track;
 import com.sowatch.server.media.TitleSource.Extent;
 import com.sowatch.source.storage.FileIo;
 import com.sowatch.source.storage.FileStamp;

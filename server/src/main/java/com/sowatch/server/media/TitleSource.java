@@ -1,8 +1,8 @@
 package com.sowatch.server.media;
 
+import com.sowatch.protocol.Track;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
-import com.sowatch.protocol.content.Track;
 import com.sowatch.source.storage.FileStamp;
 import java.io.IOException;
 import java.nio.file.Files;

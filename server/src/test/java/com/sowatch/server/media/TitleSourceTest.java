@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.sowatch.protocol.Track;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
-import com.sowatch.protocol.content.Track;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.server.content.StagedTitle;
 import java.io.ByteArrayOutputStream;

@@ -74,7 +74,7 @@ public final class PinnedTrustManager extends X509ExtendedTrustManager {
 
   private static void checkKey(X509Certificate[] chain, @Nullable KeyFingerprint expected)
       throws CertificateException {
-    KeyFingerprint actual = KeyFingerprint.fromPublicKey(chain[0].getPublicKey());
+    KeyFingerprint actual = SourceIdentity.computeFingerprint(chain[0].getPublicKey());
     if (!actual.equals(expected)) {
       throw new CertificateException("key fingerprint is " + actual + "; expected " + expected);
     }

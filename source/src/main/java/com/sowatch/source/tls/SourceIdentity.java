@@ -1,13 +1,16 @@
 package com.sowatch.source.tls;
 
 import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.content.Manifest;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.ByteBuffer;
 import java.security.AlgorithmParameters;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.ECParameterSpec;
@@ -58,7 +61,7 @@ public final class SourceIdentity {
   }
 
   public KeyFingerprint getFingerprint() {
-    return KeyFingerprint.fromPublicKey(keyPair.getPublic());
+    return computeFingerprint(keyPair.getPublic());
   }
 
   public PrivateKey getPrivateKey() {
@@ -82,5 +85,9 @@ public final class SourceIdentity {
     } catch (SSLException e) {
       throw new IllegalStateException("cannot create a TLS server context", e);
     }
+  }
+
+  static KeyFingerprint computeFingerprint(PublicKey key) {
+    return KeyFingerprint.fromDigest(Manifest.hashBytes(ByteBuffer.wrap(key.getEncoded())));
   }
 }

@@ -1,8 +1,4 @@
-package com.sowatch.protocol.content;
-
-import com.sowatch.protocol.Arguments;
-import com.sowatch.protocol.Limits;
-import com.sowatch.protocol.Title;
+package com.sowatch.protocol;
 
 /**
  * Consecutive pieces of a title that are played in order, such as one rendition.
