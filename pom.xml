@@ -12,6 +12,7 @@
 
   <modules>
     <module>test-support</module>
+    <module>messages</module>
     <module>protocol</module>
     <module>alto</module>
     <module>core</module>
@@ -19,6 +20,7 @@
     <module>configuration</module>
     <module>http</module>
     <module>admin-client</module>
+    <module>agent</module>
     <module>source</module>
     <module>client</module>
     <module>server</module>
@@ -48,6 +50,11 @@
       <dependency>
         <groupId>com.sowatch</groupId>
         <artifactId>sowatch-test-support</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.sowatch</groupId>
+        <artifactId>sowatch-messages</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -83,6 +90,11 @@
       <dependency>
         <groupId>com.sowatch</groupId>
         <artifactId>sowatch-admin-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.sowatch</groupId>
+        <artifactId>sowatch-agent</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -157,6 +169,11 @@
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
+      </dependency>
+      <dependency>
+        <groupId>com.tngtech.archunit</groupId>
+        <artifactId>archunit</artifactId>
+        <version>1.5.1</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

@@ -74,6 +74,7 @@
               <skip>${sowatch.style.skip}</skip>
               <compileSourceRoots>
                 <root>${project.parent.basedir}/test-support/src/main/java</root>
+                <root>${project.parent.basedir}/messages/src/main/java</root>
                 <root>${project.parent.basedir}/protocol/src/main/java</root>
                 <root>${project.parent.basedir}/alto/src/main/java</root>
                 <root>${project.parent.basedir}/core/src/main/java</root>
@@ -81,6 +82,7 @@
                 <root>${project.parent.basedir}/configuration/src/main/java</root>
                 <root>${project.parent.basedir}/http/src/main/java</root>
                 <root>${project.parent.basedir}/admin-client/src/main/java</root>
+                <root>${project.parent.basedir}/agent/src/main/java</root>
                 <root>${project.parent.basedir}/source/src/main/java</root>
                 <root>${project.parent.basedir}/client/src/main/java</root>
                 <root>${project.parent.basedir}/server/src/main/java</root>

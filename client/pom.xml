@@ -26,11 +26,6 @@
     </dependency>
     <dependency>
       <groupId>com.sowatch</groupId>
-      <artifactId>sowatch-core</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.sowatch</groupId>
       <artifactId>sowatch-test-support</artifactId>
       <scope>test</scope>
     </dependency>

@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>sowatch-protocol</artifactId>
-  <description>Messages, their wire format, tokens, tickets and manifests.</description>
+  <description>The wire format of messages, tokens, tickets and manifests.</description>
 
   <properties>
     <!-- Applications embed this module. -->
@@ -22,6 +22,10 @@
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-messages</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.agrona</groupId>
       <artifactId>agrona</artifactId>

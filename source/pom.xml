@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>sowatch-source</artifactId>
-  <description>What peers and servers share: tracker links, slot budgets and uploads.</description>
+  <description>The I/O that peers and servers share: transports to trackers, and uploads.</description>
 
   <properties>
     <!-- Applications embed this module. -->
@@ -20,6 +20,10 @@
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-agent</artifactId>
+    </dependency>
     <dependency>
       <groupId>com.sowatch</groupId>
       <artifactId>sowatch-protocol</artifactId>

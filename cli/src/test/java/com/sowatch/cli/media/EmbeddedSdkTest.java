@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class EmbeddedSdkTest {
   private static final Pattern SDK_MODULE =
-      Pattern.compile(".*/(protocol|source|client)/target/.*");
+      Pattern.compile(".*/(messages|protocol|agent|source|client)/target/.*");
 
   @TempDir private static Path directory;
   private static LocalCluster cluster;
