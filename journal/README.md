@@ -217,6 +217,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [catalogue-16: after a brief unmount, a server treats intact titles as damaged](bugs/catalogue-16.md)
 - [catalogue-17: during a tracker outage, viewers of a replaced title cannot renew their pass](bugs/catalogue-17.md)
 - [clients-1: the SDK dropped the path of the account service's URL](bugs/clients-1.md)
+- [clock-ahead: a server with a wrong clock refuses every viewer and reports ready](bugs/clock-ahead.md)
 - [close-waits-for-account: `Viewer.close` waits for a silent account service](bugs/close-waits-for-account.md)
 - [control-2: one DELETE request deleted two titles](bugs/control-2.md)
 - [control-3: one flipped bit in `control-table.gz` dropped a write](bugs/control-3.md)
@@ -394,7 +395,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [open-3: an old proxy's 404 overruled a moved account service's stale descriptor](bugs/open-3.md)
 - [open-4: retired servers hid a withdrawal from a cut-off account service](bugs/open-4.md)
 - [open-5: a survivor without a quorum kept a server from the restored trackers](bugs/open-5.md)
-- [open-6: a restart right after a renewal changed the TLS key](bugs/open-6.md)
+- [open-6: replacing the directory of a credential changed the TLS key](bugs/open-6.md)
 - [open-7: a withdrawal did not end a slow download of the manifest](bugs/open-7.md)
 - [open-8: a stale account service kept renewing a credential under a removed key](bugs/open-8.md)
 - [open-9: an account service that restarted during an outage forgot the omitted servers](bugs/open-9.md)

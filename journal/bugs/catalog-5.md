@@ -10,4 +10,4 @@ Found by a model testing publishing and servers. Without `STATE_DIRECTORY`, that
 
 **Limit.** By reading, the stored withdrawals and an account service's copies reach the new directory only at their next change.
 
-**Test.** `TlsSeedTest.seedFollowsAReplacedDirectoryButStaysDeleted` fails without the fix.
+**Test.** `TlsSeedTest.seedFollowsAReplacedDirectoryWithoutABackup` fails without the fix.

@@ -10,4 +10,4 @@ A lead from reading the fix of [catalog-5](catalog-5.md), reproduced in a test o
 
 **Cost.** The directory's volume cannot be unmounted while the server runs.
 
-**Test.** `TlsSeedTest.seedFollowsADirectoryThatIsDeletedAndCreatedAgain` fails without the fix.
+**Test.** `TlsSeedTest.seedFollowsAReplacedDirectoryWithoutABackup` fails without the fix.

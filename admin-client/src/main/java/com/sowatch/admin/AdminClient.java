@@ -10,6 +10,8 @@ import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.source.net.MultiAddressClient;
+import com.sowatch.source.runtime.MonotonicClock;
+import io.netty.handler.codec.DateFormatter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -23,9 +25,11 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -62,6 +66,8 @@ public final class AdminClient implements AutoCloseable {
 
   private final Supplier<String> credential;
   private final TrackerConnections connections;
+  private final TrackerClock clock =
+      new TrackerClock(InstantSource.system(), MonotonicClock::readMs);
   private volatile List<URI> urls;
   private volatile URI preferredUrl;
 
@@ -243,6 +249,11 @@ public final class AdminClient implements AutoCloseable {
     connections.preferNextTarget(preferredUrl);
     List<URI> current = urls;
     preferredUrl = current.get((current.indexOf(preferredUrl) + 1) % current.size());
+  }
+
+  /** Returns the trackers' time, as this client's responses have shown it. */
+  public TrackerClock getClock() {
+    return clock;
   }
 
   List<URI> getUrls() {
@@ -471,8 +482,15 @@ public final class AdminClient implements AutoCloseable {
             .header("Authorization", "Bearer " + credential.get());
     customizer.accept(request);
     try {
+      long sentMs = MonotonicClock.readMs();
       HttpResponse<InputStream> response = connections.sendRequest(target, request.build());
       checkCertificate(response);
+      response
+          .headers()
+          .firstValue("Date")
+          .map(DateFormatter::parseHttpDate)
+          .map(Date::toInstant)
+          .ifPresent(date -> clock.recordDate(url, date, sentMs));
       if (response.statusCode() >= 400) {
         throw readError(response);
       }

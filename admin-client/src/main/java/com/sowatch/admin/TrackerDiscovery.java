@@ -16,9 +16,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells a long-running client the cluster's members, so that it outlives its configured trackers.
+ * It also has all of them vote on the {@link TrackerClock}.
  */
 public final class TrackerDiscovery implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TrackerDiscovery.class);
+  private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
 
   /** Reads the URLs that the configuration has now. */
   @FunctionalInterface
@@ -71,6 +73,9 @@ public final class TrackerDiscovery implements AutoCloseable {
           isReachable = e instanceof HttpError error && error.getStatus() == 404;
           LOGGER.debug("Cannot list the trackers: {}", e.getMessage());
         }
+        if (client.getClock().tryStartSurvey()) {
+          client.getUrls().forEach(url -> Thread.startVirtualThread(() -> sampleClock(url)));
+        }
         if (!isReachable || !hasQuorum.getAsBoolean()) {
           reloadConfiguredUrls();
         }
@@ -78,6 +83,15 @@ public final class TrackerDiscovery implements AutoCloseable {
       }
     } catch (InterruptedException _) {
       LOGGER.debug("The discovery of trackers has ended");
+    }
+  }
+
+  /** The client records the date of any response. */
+  private void sampleClock(URI url) {
+    try {
+      client.sendRequest(url, "/health", request -> request.timeout(SAMPLE_TIMEOUT)).body().close();
+    } catch (IOException | RuntimeException e) {
+      LOGGER.debug("Cannot read the clock of {}: {}", url, e.getMessage());
     }
   }
 

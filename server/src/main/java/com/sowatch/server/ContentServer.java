@@ -2,6 +2,7 @@ package com.sowatch.server;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.admin.TrackerClock;
 import com.sowatch.admin.TrackerDiscovery;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
@@ -68,6 +69,7 @@ public final class ContentServer implements AutoCloseable {
   private final SecureRandom random = new SecureRandom();
   private final ReloadingSecret<Credential> credential;
   private final ReloadingSecret<AccessKeys> accessKeys;
+  private final TrackerClock clock;
   private final TrackerDiscovery discovery;
   private final ContentDirectory content;
   private final ContentScanner scanner;
@@ -84,6 +86,8 @@ public final class ContentServer implements AutoCloseable {
 
   /** Only the thread that joins the trackers writes it. */
   private volatile @Nullable RouteMonitor routes;
+
+  private volatile @Nullable String joinFailure;
 
   private ContentServer(ServerConfig config, SourceInterceptor interceptor, CloseStack resources)
       throws IOException {
@@ -105,6 +109,8 @@ public final class ContentServer implements AutoCloseable {
         resources.push(
             new AdminClient(
                 config.trackers().shuffleUrls(), () -> credential.readValue().toText()));
+    clock = admin.getClock();
+    admission.setClock(clock);
     discovery = resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
     long serverId = credential.readValue().token().peerId();
     Path catalogueFile = CatalogueFile.resolvePath(config.contentDirectory(), serverId);
@@ -156,7 +162,8 @@ public final class ContentServer implements AutoCloseable {
         admission,
         session,
         credential::readValue,
-        this::findProblem);
+        clock,
+        this::findUnreadiness);
     health.start();
     startSynchronizer(admin, serverId);
     startTasks(admin);
@@ -212,12 +219,15 @@ public final class ContentServer implements AutoCloseable {
   }
 
   private SourceIdentity loadIdentity() throws IOException {
-    List<Path> directories =
-        List.of(StateDirectory.resolvePath(config.credentialFile()), config.contentDirectory());
-    byte[] seed = TlsSeed.loadOrCreate(directories, credential.readValue());
-    var stored = resources.push(new TlsSeed(directories.getFirst(), credential.readValue(), seed));
-    startTask("store the TLS seed again", Duration.ofSeconds(2), stored::followDirectory);
-    return SourceIdentity.derive(seed);
+    var seed =
+        resources.push(
+            new TlsSeed(
+                StateDirectory.resolvePath(config.credentialFile()),
+                config.contentDirectory(),
+                credential.readValue(),
+                accessKeys::readValue));
+    startTask("store the TLS seed again", Duration.ofSeconds(2), seed::storeMissingFiles);
+    return SourceIdentity.derive(seed.getSeed());
   }
 
   private void startSynchronizer(AdminClient admin, long serverId) {
@@ -242,9 +252,21 @@ public final class ContentServer implements AutoCloseable {
     return record == null ? null : record.entry().manifestDigest();
   }
 
+  /** Returns why this server is not ready, or null. */
+  private @Nullable String findUnreadiness() {
+    String problem = findProblem();
+    if (problem != null || session.isRegistered()) {
+      return problem;
+    }
+    // With a clock that is far off, the trackers' certificates are invalid.
+    return routes == null && joinFailure != null
+        ? "not registered at %s by this host's clock: %s".formatted(Instant.now(), joinFailure)
+        : "the server is draining, or not registered with every shard";
+  }
+
   /** Returns why this server needs an operator, or null. An outage of all trackers is no reason. */
   private @Nullable String findProblem() {
-    if (credential.readValue().token().isExpired(Instant.now().getEpochSecond())) {
+    if (credential.readValue().token().isExpired(clock.instant().getEpochSecond())) {
       return "the credential has expired; replace credential_file";
     }
     if (catalogue.isCredentialRejected()) {
@@ -285,6 +307,7 @@ public final class ContentServer implements AutoCloseable {
           }
         }
       } catch (IOException | RuntimeException e) {
+        joinFailure = e.getMessage();
         if (throttle.tryAcquire()) {
           LOGGER.warn("Serving the direct path only, until a tracker answers: {}", e.getMessage());
         }

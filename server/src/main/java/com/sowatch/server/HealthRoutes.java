@@ -1,5 +1,6 @@
 package com.sowatch.server;
 
+import com.sowatch.admin.TrackerClock;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
@@ -30,6 +31,7 @@ final class HealthRoutes {
       UploadAdmission admission,
       TrackerSession session,
       Supplier<Credential> credential,
+      TrackerClock clock,
       Supplier<@Nullable String> problems)
       throws IOException {
     var routes = new HealthRoutes();
@@ -48,6 +50,7 @@ final class HealthRoutes {
         "credential_expiry_timestamp_seconds",
         "The Unix time at which trackers stop accepting the server's credential.",
         () -> credential.get().token().getExpiry().getEpochSecond());
+    routes.metrics.addClockOffset(clock);
     routes.addUploadCounters(admission);
     service.addRoute(
         "GET", "/healthz", Access.PUBLIC, call -> call.sendJson(Map.of("status", "live")));
@@ -56,9 +59,6 @@ final class HealthRoutes {
         "/readyz",
         Access.PUBLIC,
         call -> {
-          if (!session.isRegistered()) {
-            throw new HttpError(503, "the server is draining, or not registered with every shard");
-          }
           String problem = problems.get();
           if (problem != null) {
             throw new HttpError(503, problem);

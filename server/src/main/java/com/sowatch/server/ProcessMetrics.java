@@ -1,5 +1,6 @@
 package com.sowatch.server;
 
+import com.sowatch.admin.TrackerClock;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
 import com.sowatch.http.TlsFiles;
@@ -37,6 +38,13 @@ public final class ProcessMetrics {
         .help(help)
         .callback(callback -> callback.call((double) value.getAsLong()))
         .register(registry);
+  }
+
+  public void addClockOffset(TrackerClock clock) {
+    addGauge(
+        "clock_offset_seconds",
+        "How far this host's clock is ahead of the trackers'.",
+        clock::measureOffsetSeconds);
   }
 
   /** Call once the listener has loaded {@code tls}. */

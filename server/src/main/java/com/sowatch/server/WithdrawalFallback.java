@@ -16,7 +16,6 @@ import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -229,7 +228,7 @@ final class WithdrawalFallback implements AutoCloseable {
             .sorted(Comparator.comparingLong(TitleRecord::version).reversed())
             .limit(MAX_KNOWN_RECORD_COUNT)
             .toList();
-    String pass = accessKeys.get().issuePass(0, 0, Instant.now().plusSeconds(600));
+    String pass = accessKeys.get().issuePass(0, 0, admin.getClock().instant().plusSeconds(600));
     Set<Integer> titleIds = admin.fetchUnavailableIds(pass, withdrawn);
     unavailableIds.addAll(titleIds);
     unavailableIds.retainAll(titleIds);

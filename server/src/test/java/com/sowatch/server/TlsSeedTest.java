@@ -2,6 +2,7 @@ package com.sowatch.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
@@ -9,69 +10,102 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
+import java.util.HexFormat;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TlsSeedTest {
+  private KeyRing keyRing = KeyRing.generate();
+  private final Credential credential =
+      keyRing.issueCredential(Role.SERVER, 1, Instant.now(), null);
+  private Path state;
+  private Path content;
+
+  @BeforeEach
+  void createDirectories(@TempDir Path parent) throws IOException {
+    state = Files.createDirectory(parent.resolve("secrets"));
+    content = Files.createDirectory(parent.resolve("content"));
+  }
+
   @Test
-  void seedFollowsAReplacedDirectoryButStaysDeleted(@TempDir Path parent) throws IOException {
-    Credential credential = KeyRing.generate().issueCredential(Role.SERVER, 1, Instant.now(), null);
-    Path directory = Files.createDirectory(parent.resolve("secrets"));
-    byte[] seed = TlsSeed.loadOrCreate(List.of(directory), credential);
-    var stored = new TlsSeed(directory, credential, seed);
-    Files.move(directory, parent.resolve("previous"));
-    Files.createDirectory(directory);
+  void seedOutlastsADirectoryThatIsReplacedAfterACrash() throws IOException {
+    byte[] seed = loadSeed().getSeed();
 
-    stored.followDirectory();
-    assertThat(TlsSeed.loadOrCreate(List.of(directory), credential)).isEqualTo(seed);
+    for (Path directory : new Path[] {state, content, state}) {
+      replaceDirectory(directory);
+      assertThat(loadSeed().getSeed()).isEqualTo(seed);
+    }
+  }
 
-    Files.delete(directory.resolve(".tls-seed-1"));
-    stored.followDirectory();
-    assertThat(directory).isEmptyDirectory();
+  @Test
+  void seedOfAnEarlierReleaseGetsABackup() throws IOException {
+    Files.writeString(state.resolve(".tls-seed-1"), "ab".repeat(32));
+    loadSeed().close();
+    replaceDirectory(state);
+
+    assertThat(HexFormat.of().formatHex(loadSeed().getSeed())).isEqualTo("ab".repeat(32));
+  }
+
+  @Test
+  void backupFollowsAKeyRotation() throws IOException {
+    TlsSeed running = loadSeed();
+    keyRing = keyRing.addKey().activateKey(2);
+    running.storeMissingFiles();
+    keyRing = keyRing.removeKey(1);
+    replaceDirectory(state);
+
+    assertThat(loadSeed().getSeed()).isEqualTo(running.getSeed());
+  }
+
+  @Test
+  void deletedSeedStaysDeleted() throws IOException {
+    TlsSeed running = loadSeed();
+    replaceDirectory(state);
+    running.storeMissingFiles();
+    Files.delete(state.resolve(".tls-seed-1"));
+    running.close();
+
+    byte[] newSeed = loadSeed().getSeed();
+    replaceDirectory(state);
+
+    assertThat(loadSeed().getSeed()).isEqualTo(newSeed).isNotEqualTo(running.getSeed());
   }
 
   /** On ext4 and XFS, a new directory gets the inode that has just been freed. */
   @Test
-  void seedFollowsADirectoryThatIsDeletedAndCreatedAgain(@TempDir Path parent) throws IOException {
-    Credential credential = KeyRing.generate().issueCredential(Role.SERVER, 1, Instant.now(), null);
-    Path directory = Files.createDirectory(parent.resolve("secrets"));
-    byte[] seed = TlsSeed.loadOrCreate(List.of(directory), credential);
+  void seedFollowsAReplacedDirectoryWithoutABackup() throws IOException {
+    Files.delete(content);
+    TlsSeed running = loadSeed();
 
-    try (var stored = new TlsSeed(directory, credential, seed)) {
-      for (int renewal = 0; renewal < 5; renewal++) {
-        Files.delete(directory.resolve(".tls-seed-1"));
-        Files.delete(directory);
-        Files.createDirectory(directory);
-
-        stored.followDirectory();
-
-        assertThat(TlsSeed.loadOrCreate(List.of(directory), credential)).isEqualTo(seed);
-      }
+    for (int renewal = 0; renewal < 5; renewal++) {
+      replaceDirectory(state);
+      running.storeMissingFiles();
+      assertThat(loadSeed().getSeed()).isEqualTo(running.getSeed());
     }
+    replaceDirectory(state);
+    running.close();
+    assertThat(loadSeed().getSeed()).isEqualTo(running.getSeed());
   }
 
   @Test
-  void closeStoresTheSeedInAReplacedDirectory(@TempDir Path parent) throws IOException {
-    Credential credential = KeyRing.generate().issueCredential(Role.SERVER, 1, Instant.now(), null);
-    Path directory = Files.createDirectory(parent.resolve("secrets"));
-    byte[] seed = TlsSeed.loadOrCreate(List.of(directory), credential);
+  void neitherTheCredentialNorCopiedContentYieldsTheSeed() throws IOException {
+    byte[] seed = loadSeed().getSeed();
+    assertThat(content.resolve(".tls-backup-1"))
+        .content()
+        .doesNotContain(HexFormat.of().formatHex(seed));
+    replaceDirectory(state);
+    keyRing = KeyRing.generate();
 
-    try (var _ = new TlsSeed(directory, credential, seed)) {
-      Files.move(directory, parent.resolve("previous"));
-      Files.createDirectory(directory);
-    }
-
-    assertThat(TlsSeed.loadOrCreate(List.of(directory), credential)).isEqualTo(seed);
+    assertThat(loadSeed().getSeed()).isNotEqualTo(seed);
   }
 
-  @Test
-  void credentialDoesNotYieldAStoredSeed(@TempDir Path own, @TempDir Path other)
-      throws IOException {
-    Credential credential = KeyRing.generate().issueCredential(Role.SERVER, 1, Instant.now(), null);
+  private TlsSeed loadSeed() throws IOException {
+    return new TlsSeed(state, content, credential, () -> keyRing.deriveAccessKeys());
+  }
 
-    assertThat(TlsSeed.loadOrCreate(List.of(own), credential))
-        .isEqualTo(TlsSeed.loadOrCreate(List.of(own), credential))
-        .isNotEqualTo(TlsSeed.loadOrCreate(List.of(other), credential));
+  private static void replaceDirectory(Path directory) throws IOException {
+    MoreFiles.deleteRecursively(directory);
+    Files.createDirectory(directory);
   }
 }

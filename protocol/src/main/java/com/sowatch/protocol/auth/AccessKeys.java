@@ -1,6 +1,9 @@
 package com.sowatch.protocol.auth;
 
+import java.security.GeneralSecurityException;
 import java.time.Instant;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,34 @@ public final class AccessKeys {
     } catch (RejectedException e) {
       return false;
     }
+  }
+
+  /** Encrypts {@code secret} by RFC 3394. Its length must be a multiple of 8, and at least 16. */
+  public byte[] wrapSecret(byte[] secret) {
+    try {
+      return createWrapCipher(Cipher.ENCRYPT_MODE, secrets.getActiveSecret()).doFinal(secret);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException("cannot wrap a secret of " + secret.length + " bytes", e);
+    }
+  }
+
+  /** Reverses {@link #wrapSecret}; throws {@link IllegalArgumentException} if no key fits. */
+  public byte[] unwrapSecret(byte[] wrapped) {
+    GeneralSecurityException failure = null;
+    for (byte[] key : secrets.secrets().values()) {
+      try {
+        return createWrapCipher(Cipher.DECRYPT_MODE, key).doFinal(wrapped);
+      } catch (GeneralSecurityException e) {
+        failure = e;
+      }
+    }
+    throw new IllegalArgumentException("none of the access keys decrypts it", failure);
+  }
+
+  private static Cipher createWrapCipher(int mode, byte[] key) throws GeneralSecurityException {
+    Cipher cipher = Cipher.getInstance("AES/KW/NoPadding");
+    cipher.init(mode, new SecretKeySpec(Hmac.deriveKey(key, "sowatch/1 key wrap"), "AES"));
+    return cipher;
   }
 
   /** Returns a signer for one thread. */

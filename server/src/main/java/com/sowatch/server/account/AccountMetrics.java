@@ -1,5 +1,6 @@
 package com.sowatch.server.account;
 
+import com.sowatch.admin.TrackerClock;
 import com.sowatch.admin.TrackerDiscovery;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
@@ -28,12 +29,17 @@ final class AccountMetrics {
           .classicOnly()
           .register(metrics.getRegistry());
 
-  AccountMetrics(TrackerDiscovery trackers, @Nullable TlsFiles tls, @Nullable TlsFiles healthTls)
+  AccountMetrics(
+      TrackerDiscovery trackers,
+      TrackerClock clock,
+      @Nullable TlsFiles tls,
+      @Nullable TlsFiles healthTls)
       throws IOException {
     metrics.addGauge(
         "trackers_reachable",
         "1 if a tracker answered the latest poll.",
         () -> trackers.isReachable() ? 1 : 0);
+    metrics.addClockOffset(clock);
     metrics.addCertificate("public", tls);
     metrics.addCertificate("health", healthTls);
   }

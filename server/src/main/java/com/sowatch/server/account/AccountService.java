@@ -64,6 +64,7 @@ public final class AccountService implements AutoCloseable {
   private final AccountConfig config;
   private final CloseStack resources;
   private final ReloadingSecret<AccountKeys> keys;
+  private final AdminClient admin;
   private final ViewerAuthenticator authenticator;
   private final CatalogueFollower catalogue;
   private final LocationCache locations;
@@ -79,8 +80,7 @@ public final class AccountService implements AutoCloseable {
     this.resources = resources;
     keys =
         new ReloadingSecret<>(Objects.requireNonNull(config.accountKeysFile()), AccountKeys::parse);
-    AdminClient admin =
-        resources.push(new AdminClient(config.trackers(), this::issueOwnCredential));
+    admin = resources.push(new AdminClient(config.trackers(), this::issueOwnCredential));
     var trackers = resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
     proxies = new TrustedProxies(config.trustedProxies(), config.forwardedHeader());
     authenticator = new ViewerAuthenticator(keys::readValue, admin);
@@ -104,7 +104,7 @@ public final class AccountService implements AutoCloseable {
     http =
         resources.push(
             new HttpService(config.listenAddress().toSocketAddress(), config.tls(), _ -> null));
-    var metrics = new AccountMetrics(trackers, config.tls(), config.healthTls());
+    var metrics = new AccountMetrics(trackers, admin.getClock(), config.tls(), config.healthTls());
     http.addRoute(
         "POST",
         "/v1/credentials",
@@ -152,14 +152,19 @@ public final class AccountService implements AutoCloseable {
             .resolve(".%s-%s.gz".formatted(kind, address.toString().replaceAll("[^\\w.]", "-")));
   }
 
+  /** Trackers and servers judge expiries by the trackers' time. */
+  private Instant readTime() {
+    return admin.getClock().instant();
+  }
+
   private String issueOwnPass(CatalogueEntry entry) {
     return keys.readValue()
         .getAccessKeys()
-        .issuePass(0, entry.title().id(), entry.manifestDigest(), Instant.now().plusSeconds(600));
+        .issuePass(0, entry.title().id(), entry.manifestDigest(), readTime().plusSeconds(600));
   }
 
   private String issueOwnCredential() {
-    Instant expiry = Instant.now().plusSeconds(config.credentialSeconds());
+    Instant expiry = readTime().plusSeconds(config.credentialSeconds());
     return keys.readValue().issueCredential(Role.ACCOUNT, 0, expiry, null).toText();
   }
 
@@ -171,7 +176,7 @@ public final class AccountService implements AutoCloseable {
     }
     Endpoint attested =
         address == null ? null : Endpoint.fromAddress(InetAddress.ofLiteral(address), 0);
-    Instant now = Instant.now();
+    Instant now = readTime();
     Token previous =
         authenticator.findViewerToken(call.findBearerCredential(), now.minus(RENEWAL_GRACE));
     if (!catalogue.isCurrent()) {
@@ -185,7 +190,7 @@ public final class AccountService implements AutoCloseable {
   }
 
   private void sendDescriptor(HttpCall call) throws IOException, InterruptedException {
-    Token viewer = authenticator.findViewerToken(call.findBearerCredential(), Instant.now());
+    Token viewer = authenticator.findViewerToken(call.findBearerCredential(), readTime());
     if (!catalogue.isCurrent()) {
       markStale(call); // Also a 401, since this service may have missed a key rotation.
     }
@@ -204,8 +209,7 @@ public final class AccountService implements AutoCloseable {
     CatalogueEntry entry = location.entry();
     long expiryEpochSecond =
         Math.min(
-            viewer.expiryEpochSecond(),
-            Instant.now().plus(AccessPass.MAX_VALIDITY).getEpochSecond());
+            viewer.expiryEpochSecond(), readTime().plus(AccessPass.MAX_VALIDITY).getEpochSecond());
     AccessPass pass =
         keys.readValue()
             .getAccessKeys()

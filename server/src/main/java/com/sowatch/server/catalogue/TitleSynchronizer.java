@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -227,7 +226,7 @@ public final class TitleSynchronizer implements AutoCloseable {
     try {
       // A server that shares the directory may know of a deletion that a stale copy lacks.
       if (catalogue.isCurrent()) {
-        copier.updateRetainedFiles(Instant.now(), catalogue::findRecord);
+        copier.updateRetainedFiles(admin.getClock().instant(), catalogue::findRecord);
       }
       copier.deleteOrphanedFiles(
           titleId ->
@@ -305,7 +304,7 @@ public final class TitleSynchronizer implements AutoCloseable {
     TitleHistory history = catalogue.findHistory(titleId);
     Path retainedPath =
         history != null && history.hasReturnedDeletion()
-            ? copier.retainTitle(entry, Instant.now())
+            ? copier.retainTitle(entry, admin.getClock().instant())
             : null;
     if (retainedPath != null) {
       LOGGER.warn(
@@ -368,7 +367,7 @@ public final class TitleSynchronizer implements AutoCloseable {
     return settings
         .accessKeys
         .get()
-        .issuePass(settings.serverId, titleId, Instant.now().plusSeconds(600));
+        .issuePass(settings.serverId, titleId, admin.getClock().instant().plusSeconds(600));
   }
 
   private boolean isBackingOff(int titleId) {

@@ -14,7 +14,7 @@ import com.sowatch.source.UploadGate;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -43,6 +43,7 @@ public final class UploadAdmission {
   private final LongAdder unauthorizedCount = new LongAdder();
   private volatile @Nullable AccessKeys accessKeys;
   private volatile IntFunction<TitleStatus> statusReader = titleId -> TitleStatus.UNKNOWN;
+  private volatile InstantSource clock = InstantSource.system();
   private int peakActiveCount;
   private long ticketedCount;
   private long directCount;
@@ -67,6 +68,11 @@ public final class UploadAdmission {
   /** Every ticket and pass for an unavailable title is refused. {@code reader} must not block. */
   public void setStatusReader(IntFunction<TitleStatus> reader) {
     statusReader = reader;
+  }
+
+  /** Sets the clock by which passes expire. */
+  public void setClock(InstantSource newClock) {
+    clock = newClock;
   }
 
   /** See {@link TicketVerifier#setSessionKey}. */
@@ -133,7 +139,7 @@ public final class UploadAdmission {
       }
       if (keys != null && authorization.startsWith(PieceProtocol.PASS_PREFIX)) {
         String pass = authorization.substring(PieceProtocol.PASS_PREFIX.length());
-        AccessKeys.Grant grant = keys.verifyPass(pass, titleId, Instant.now());
+        AccessKeys.Grant grant = keys.verifyPass(pass, titleId, clock.instant());
         return new Requester(grant.viewerId(), null, grant.contentTag());
       }
     } catch (RejectedException e) {
