@@ -541,7 +541,7 @@ class ServerOperationTest {
         Tracker.start(ConfigLoader.loadConfig(file, TrackerConfig.ROLE, TrackerConfig.class));
     single.runner.runCommand(
         Stream.concat(Stream.of("cluster", "init"), Stream.of(options)).toArray());
-    await().atMost(TIMEOUT).until(() -> single.client.getStatus().areTrackersReady());
+    single.waitUntilReady();
   }
 
   private void installForeignCredential() throws IOException {

@@ -8,6 +8,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
+import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Role;
@@ -145,6 +146,7 @@ final class TestCluster implements AutoCloseable {
       http.start();
       service = new MapService(directory, this, admin, topologies::add);
       service.start(http);
+      http.addRoute("GET", WriteGuard.BASE_PATH, Access.OPERATOR, call -> call.sendJson(0));
     }
 
     void stopNode() {
