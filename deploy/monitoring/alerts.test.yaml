@@ -14,6 +14,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: No tracker answers. Every viewer is falling back to servers.}
+  - name: a divergence, and a withdrawal that stays unconfirmed but not one that takes a poll
+    interval: 1m
+    input_series:
+      - {series: 'sowatch_tracker_diverged_titles{instance="a"}', values: 0x2 3x7}
+      - {series: 'sowatch_tracker_unconfirmed_followers{instance="a"}', values: 0 9 0 0 0 1x5}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: SowatchCatalogueDiverged}
+      - eval_time: 3m
+        alertname: SowatchCatalogueDiverged
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: 'Titles with writes that the trackers lack: 3. Run `sowatch catalogue diff`.'}
+      - {eval_time: 1m45s, alertname: SowatchWithdrawalUnconfirmed}
+      - eval_time: 8m
+        alertname: SowatchWithdrawalUnconfirmed
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 'Followers that may still deliver a withdrawn title: 1. `sowatch status` names them.'}
   - name: a shard without a leader, and then without any replica
     interval: 1m
     input_series:

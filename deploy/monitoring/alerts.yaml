@@ -33,6 +33,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Groups without a running replica: {{ $value }}."
+      - alert: SowatchCatalogueDiverged
+        expr: max(sowatch_tracker_diverged_titles) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Titles with writes that the trackers lack: {{ $value }}. Run `sowatch catalogue diff`."
+      - alert: SowatchWithdrawalUnconfirmed
+        expr: min(sowatch_tracker_unconfirmed_followers) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Followers that may still deliver a withdrawn title: {{ $value }}. `sowatch status` names them."
       - alert: SowatchFrequentElections
         expr: max by (group) (delta(sowatch_tracker_group_term[10m])) > 5
         labels: {severity: warning}

@@ -196,22 +196,6 @@ public final class AdminClient implements AutoCloseable {
     return pending;
   }
 
-  public CatalogueChanges fetchCatalogueChanges(long afterRevision) throws IOException {
-    return getJson("/v1/catalogue/changes?after=" + afterRevision, CatalogueChanges.class);
-  }
-
-  /** Returns records to a catalogue that has lost them, and returns the ids that it rejects. */
-  public List<Integer> returnRecords(List<SignedTitleRecord> records) throws IOException {
-    try {
-      return List.of(sendUnguardedJson("POST", "/v1/catalogue/records", records, Integer[].class));
-    } catch (HttpError e) {
-      if (e.getStatus() != 400 || records.stream().allMatch(each -> each.history() == null)) {
-        throw e;
-      }
-      return returnRecords(records.stream().map(SignedTitleRecord::withoutHistory).toList());
-    }
-  }
-
   /**
    * Returns the withdrawn and deleted ids. {@code accessPass} takes the credential's place. The ids
    * of {@code withdrawn} are included unless they have a later version.
@@ -235,7 +219,7 @@ public final class AdminClient implements AutoCloseable {
   /** Keeps new titles from taking an id up to the record's. Returns whether it is authentic. */
   public boolean reserveIds(SignedTitleRecord record) throws IOException {
     return sendUnguardedJson(
-        "POST", "/v1/catalogue/reservations", record.withoutHistory(), Boolean.class);
+        "POST", "/v1/catalogue/reservations", record, Boolean.class);
   }
 
   /** Returns whether {@code credential} is an authentic viewer's, whatever its expiry. */

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster as one tracker sees it. Node ids are -1 where there is no such node.
  *
- * @param isReady whether the trackers are, and the fleet is not {@linkplain FleetStatus#isDegraded
- *     degraded}
+ * @param isReady whether the trackers are, the fleet is not {@linkplain FleetStatus#isDegraded
+ *     degraded}, and the catalogue has not diverged
  * @param areTrackersReady whether every group has a leader and all of its replicas, on ready nodes
  * @param isBalanced whether no replica or leadership is due to move
  * @param groups the shards in order, then the control group
@@ -28,11 +28,13 @@ public record ClusterStatus(
     List<Group> groups,
     List<HotTitle> hotTitles,
     FleetStatus fleet,
+    CatalogueStatus catalogue,
     List<String> warnings) {
   /** Reads the reply of release 0.1 too, which has no servers or warnings. */
   public ClusterStatus {
     areTrackersReady = Objects.requireNonNullElse(areTrackersReady, isReady);
     fleet = Objects.requireNonNullElse(fleet, FleetStatus.EMPTY);
+    catalogue = Objects.requireNonNullElse(catalogue, CatalogueStatus.EMPTY);
     warnings = Objects.requireNonNullElse(warnings, List.of());
   }
 
@@ -56,6 +58,7 @@ public record ClusterStatus(
         groups,
         hotTitles,
         newFleet,
+        catalogue,
         warnings);
   }
 

@@ -1,5 +1,6 @@
 package com.sowatch.admin;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.List;
@@ -13,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param writeIds the title's latest writes, oldest first; empty if only releases up to dc6fd203
  *     have written it
  */
+@JsonIgnoreProperties("history") // In the files of release dc6fd203's followers.
 public record SignedTitleRecord(
     TitleRecord record,
     String signature,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> writeIds,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TitleHistory history) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> writeIds) {
   /** The most records or registrations in one request, whose body is limited to 1 MiB. */
   public static final int MAX_BATCH_SIZE = 500;
 
@@ -30,39 +31,28 @@ public record SignedTitleRecord(
     }
   }
 
-  public SignedTitleRecord(TitleRecord record, String signature, List<String> writeIds) {
-    this(record, signature, writeIds, null);
-  }
-
-  public SignedTitleRecord(TitleRecord record, String signature, @Nullable TitleHistory history) {
-    this(record, signature, List.of(), history);
-  }
-
-  public SignedTitleRecord(TitleRecord record, String signature) {
-    this(record, signature, List.of(), null);
-  }
-
-  /** Returns whether this is {@code other} or a successor of it, so that it loses no write. */
+  /** Returns whether a holder of {@code other} loses no write by taking this record instead. */
   public boolean includes(SignedTitleRecord other) {
-    if (!record.entry().equals(other.record.entry())) {
-      return false;
-    }
     // Only the versions order two records if the write ids do not reach back to the older one.
     boolean isBeyondWriteIds =
         other.writeIds.isEmpty()
             || (writeIds.size() >= MAX_WRITE_ID_COUNT
                 && Collections.disjoint(writeIds, other.writeIds));
-    return record.equals(other.record)
-        || (isBeyondWriteIds
-            ? !other.record.isNewerThan(record)
+    // An expiry does not end the withdrawal of a name, which the successor must inherit.
+    boolean endsTitle =
+        record.state() == TitleRecord.State.DELETED
+            && (record.deletionEpochSecond() == 0 || other.record.deletionEpochSecond() != 0);
+    return record.entry().equals(other.record.entry())
+        && (endsTitle
+            || record.equals(other.record)
+            || (isBeyondWriteIds ? !other.record.isNewerThan(record) : descendsFrom(other)));
+  }
+
+  /** Returns whether this record's history provably has the latest write of {@code other}. */
+  public boolean descendsFrom(SignedTitleRecord other) {
+    return record.entry().equals(other.record.entry())
+        && (other.writeIds.isEmpty()
+            ? record.equals(other.record)
             : writeIds.contains(other.writeIds.getLast()));
-  }
-
-  public SignedTitleRecord withoutHistory() {
-    return new SignedTitleRecord(record, signature);
-  }
-
-  public long getPublicationMs() {
-    return history == null ? 0 : history.publicationMs();
   }
 }

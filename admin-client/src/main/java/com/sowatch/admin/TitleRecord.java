@@ -39,6 +39,10 @@ public record TitleRecord(
     return new TitleRecord(entry, newState, deletionEpochSecond, version);
   }
 
+  public TitleRecord withVersion(long newVersion) {
+    return new TitleRecord(entry, state, deletionEpochSecond, newVersion);
+  }
+
   public int getId() {
     return entry.title().id();
   }
@@ -52,6 +56,11 @@ public record TitleRecord(
     return state != State.DELETED && deletionEpochSecond == 0;
   }
 
+  /** Returns whether {@code other} has the same name and content, under any id. */
+  public boolean hasEqualContent(TitleRecord other) {
+    return TitleRegistration.fromEntry(entry).equals(TitleRegistration.fromEntry(other.entry));
+  }
+
   /** Returns a sentence such as {@code title "film" is withdrawn}. */
   public String describeState() {
     return "title \"%s\" is %s".formatted(entry.name(), state.name().toLowerCase(Locale.ROOT));
@@ -61,10 +70,5 @@ public record TitleRecord(
   public boolean isNewerThan(TitleRecord other) {
     boolean isDeleted = state == State.DELETED;
     return isDeleted == (other.state == State.DELETED) ? version > other.version : isDeleted;
-  }
-
-  /** Returns this record's term of a catalogue's checksum, which is their sum. */
-  public int computeChecksum() {
-    return (int) Hashing.mixBits(version << 20 ^ Objects.hash(getId(), entry.manifestDigest()));
   }
 }

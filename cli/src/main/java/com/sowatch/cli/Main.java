@@ -1,5 +1,6 @@
 package com.sowatch.cli;
 
+import com.sowatch.cli.tracker.CatalogueCommand;
 import static java.util.Objects.requireNonNull;
 
 import com.sowatch.cli.demo.DemoCommand;
@@ -70,6 +71,7 @@ public final class Main {
           BackupCommand.class,
           PolicyCommand.class,
           TitleCommand.class,
+          CatalogueCommand.class,
           MapCommand.class,
           MissingLabCommand.chooseLabCommand(),
           PublishCommand.class,

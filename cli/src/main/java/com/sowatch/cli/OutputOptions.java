@@ -21,8 +21,11 @@ public final class OutputOptions {
 
   /** Warns on standard error that the result comes from an unconfirmed copy. */
   public void warnOfStaleResult() {
-    spec.commandLine()
-        .getErr()
-        .println("warning: no tracker reaches a control leader, so this may be out of date");
+    printWarning("no tracker reaches a control leader, so this may be out of date");
+  }
+
+  /** Prints {@code text} on standard error. */
+  public void printWarning(String text) {
+    spec.commandLine().getErr().println("warning: " + text);
   }
 }

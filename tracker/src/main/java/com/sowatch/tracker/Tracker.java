@@ -1,5 +1,7 @@
 package com.sowatch.tracker;
 
+import com.sowatch.tracker.admin.FollowerRegistry;
+import com.sowatch.tracker.admin.FollowerRoutes;
 import static java.util.Objects.requireNonNull;
 
 import com.sowatch.admin.AdminClient;
@@ -155,16 +157,20 @@ public final class Tracker implements AutoCloseable {
             new RepeatingTask(
                 "catalogue", CatalogueMaintenance.STEP_INTERVAL, maintenance::runStep))
         .start();
-    new CatalogueRoutes(config.clusterId(), plane, keys::getKeyRing, maintenance).addRoutes(http);
+    new CatalogueRoutes(plane, keys::getKeyRing, maintenance).addRoutes(http);
+    var followers = new FollowerRoutes(config.clusterId(), plane.getStore(), keys::getKeyRing);
+    followers.addRoutes(http);
+    addPart(new RepeatingTask("followers", FollowerRegistry.SAVE_INTERVAL, followers::savePolls))
+        .start();
     JoinRateRoutes.addRoutes(http, plane, dataPlane);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
     FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane, maps::getTopology));
     var warnings = new NodeWarnings(plane, config.shardCount(), readCertificateExpiries());
-    new ClusterRoutes(config.clusterId(), plane, fleet, warnings).addRoutes(http);
+    new ClusterRoutes(config.clusterId(), plane, fleet, followers, warnings).addRoutes(http);
     new BackupRoutes(plane, maps, config.dataDirectory().resolve(".restore-staging"))
         .addRoutes(http);
     new PolicyRoutes(plane, maps, fleet).addRoutes(http);
-    addPart(new MonitoringRoutes(plane, dataPlane.getMetrics(), traffic, fleet, warnings))
+    addPart(new MonitoringRoutes(plane, dataPlane.getMetrics(), traffic, fleet, followers, warnings))
         .addRoutes(http);
     addPart(maps).start(http);
     adminRoutes = http.listRoutes();

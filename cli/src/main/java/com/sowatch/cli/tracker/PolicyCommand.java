@@ -1,5 +1,11 @@
 package com.sowatch.cli.tracker;
 
+import com.sowatch.admin.CatalogueStatus.UnconfirmedFollower;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.time.Duration;
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Json;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
@@ -54,12 +60,47 @@ public final class PolicyCommand {
     changeSet("drained-groups", name, options);
   }
 
-  @Command(name = "withdraw-title", description = "Refuse lists and descriptors for a title.")
+  @Command(
+      name = "withdraw-title",
+      description = {
+        "Refuse lists and descriptors for a title.",
+        "Names the servers and account services that do not confirm it."
+      })
   void withdrawTitle(
       @Parameters(paramLabel = "TITLE", description = "The title's name.") String name,
+      @Option(
+              names = "--wait",
+              defaultValue = "10",
+              paramLabel = "SECONDS",
+              description = "How long to wait for their confirmations. Default: 10.")
+          int waitSeconds,
       @Mixin LeverOptions options)
-      throws IOException {
-    changeSet("withdrawn-titles", name, options);
+      throws IOException, InterruptedException {
+    Arguments.checkRange("--wait", waitSeconds, 0, Integer.MAX_VALUE);
+    if (options.isUndo) {
+      changeSet("withdrawn-titles", name, options);
+      return;
+    }
+    try (AdminClient client = options.admin.createClient()) {
+      String path = "/v1/policy/withdrawn-titles/" + AdminClient.encodeText(name);
+      ObjectNode policy = client.sendJson("PUT", path, Map.of(), ObjectNode.class);
+      List<UnconfirmedFollower> followers;
+      try {
+        followers =
+            UnconfirmedFollowers.awaitConfirmations(client, name, Duration.ofSeconds(waitSeconds));
+      } catch (IOException e) {
+        printPolicy(policy, options.output);
+        options.output.printWarning(
+            "the title is withdrawn, but its confirmations are unknown: " + e.getMessage());
+        return;
+      }
+      String text = ConfigLoader.formatYaml(policy);
+      options.output.printResult(
+          policy.set("unconfirmed_followers", Json.MAPPER.valueToTree(followers)), text);
+      followers.stream()
+          .map(UnconfirmedFollowers::describeFollower)
+          .forEach(options.output::printWarning);
+    }
   }
 
   @Command(name = "disable-peers", description = "Serve an ISP's viewers from servers only.")

@@ -1,5 +1,6 @@
 package com.sowatch.cli.tracker;
 
+import com.sowatch.admin.CatalogueStatus;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.ClusterStatus;
 import com.sowatch.admin.FleetStatus;
@@ -21,10 +22,11 @@ import picocli.CommandLine.Option;
     name = "status",
     description = {
       "Show trackers, shards, servers and hot titles.",
-      "Exits with 3 if a replica is not ready, or if servers are down and a title has no other."
+      "Exits with 3 if a replica is not ready, if servers are down and a title has no other, or if the catalogue has diverged."
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final int NOT_READY_STATUS = 3;
+  private static final int MAX_FOLLOWER_COUNT = 20;
 
   @Option(names = "--all-servers", description = "List every server, not only the first 20.")
   boolean listsAllServers;
@@ -50,7 +52,7 @@ public final class StatusCommand implements Callable<Integer> {
           status,
           String.join(
               "\n",
-              summary + formatWarnings(status),
+              summary + formatWarnings(status, listsAllServers),
               formatNodes(status),
               formatGroups(status) + formatClients(status),
               formatFleet(status.fleet()),
@@ -59,7 +61,7 @@ public final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  private static String formatWarnings(ClusterStatus status) {
+  private static String formatWarnings(ClusterStatus status, boolean listsAllServers) {
     List<String> warnings = new ArrayList<>(status.warnings());
     FleetStatus fleet = status.fleet();
     if (fleet.unservedTitleCount() > 0) {
@@ -67,6 +69,25 @@ public final class StatusCommand implements Callable<Integer> {
           "titles without a live server: %d, such as %s"
               .formatted(
                   fleet.unservedTitleCount(), String.join(", ", fleet.unservedTitleNames())));
+    }
+    CatalogueStatus catalogue = status.catalogue();
+    if (catalogue.divergedTitleCount() > 0) {
+      warnings.addFirst(
+          ("the catalogue has diverged. Titles with writes that the trackers lack: %d, such as %s,"
+                  + " on %s. List them with `sowatch catalogue diff`, then run `sowatch catalogue"
+                  + " import` or `sowatch catalogue discard`")
+              .formatted(
+                  catalogue.divergedTitleCount(),
+                  String.join(", ", catalogue.divergedTitleNames()),
+                  String.join(", ", catalogue.divergedFollowerIds())));
+    }
+    int followerCount = catalogue.unconfirmedFollowers().size();
+    int listedCount = listsAllServers ? followerCount : Math.min(followerCount, MAX_FOLLOWER_COUNT);
+    catalogue.unconfirmedFollowers().subList(0, listedCount).stream()
+        .map(UnconfirmedFollowers::describeFollower)
+        .forEach(warnings::add);
+    if (listedCount < followerCount) {
+      warnings.add("nor have %d more followers; see --all-servers".formatted(followerCount - listedCount));
     }
     return warnings.stream().map(text -> "warning: " + text + "\n").collect(Collectors.joining());
   }

@@ -37,31 +37,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The catalogue: registration, deletion, and the changes that servers and account services follow.
- */
+/** The catalogue: its titles, and their registration and deletion. */
 public final class CatalogueRoutes {
-  /** Below the 30 s that a follower waits. */
-  private static final int RETURN_QUEUE_TIMEOUT_SECONDS = 20;
-
-  /** A follower that takes longer to send its batch may be paused, and loses its permit. */
-  private static final int RETURN_BODY_TIMEOUT_SECONDS = 10;
-
-  /** After a loss, all servers return records at once. This bounds the batches in memory. */
-  private final Semaphore returnPermits = new Semaphore(16, true);
-
-  private final String clusterId;
   private final ControlStore store;
   private final Catalogue catalogue;
   private final Supplier<KeyRing> keyRing;
   private final CatalogueMaintenance maintenance;
 
   public CatalogueRoutes(
-      String clusterId,
       ControlPlane control,
       Supplier<KeyRing> keyRing,
       CatalogueMaintenance maintenance) {
-    this.clusterId = clusterId;
     this.keyRing = keyRing;
     store = control.getStore();
     catalogue = new Catalogue(store);
@@ -91,33 +77,7 @@ public final class CatalogueRoutes {
     addJsonRoute(
         http, "GET", "/v1/catalogue/unavailable-ids", Access.PUBLIC, this::listUnavailableIds);
     addJsonRoute(
-        http,
-        "POST",
-        "/v1/catalogue/version-time",
-        Access.ACCOUNT,
-        call -> VersionTimes.mergeTime(store, call.readJson(VersionTime.class), createSigner()));
-    addJsonRoute(
         http, "GET", WriteGuard.BASE_PATH, Access.ACCOUNT, _ -> WriteGuard.readBase(store));
-    addJsonRoute(http, "POST", "/v1/catalogue/records", Access.ACCOUNT, this::mergeRecords);
-    addJsonRoute(
-        http,
-        "POST",
-        "/v1/catalogue/reservations",
-        Access.ACCOUNT,
-        call -> catalogue.reserveIds(call.readJson(SignedTitleRecord.class), createSigner()));
-    addJsonRoute(
-        http,
-        "GET",
-        "/v1/catalogue/changes",
-        Access.ACCOUNT,
-        call -> {
-          String after = Objects.requireNonNullElse(call.getQueryParameter("after"), "0");
-          return catalogue.readChanges(
-              Routes.parseNumber("after", after, 0, Long.MAX_VALUE),
-              createSigner(),
-              clusterId,
-              keyRing.get().deriveAccessKeys().issueSamplePass());
-        });
   }
 
   private void addReadRoute(HttpService http, String pattern, Routes.JsonHandler handler) {
@@ -146,7 +106,7 @@ public final class CatalogueRoutes {
   private List<CatalogueEntry> registerTitles(
       WriteGuard guard, List<TitleRegistration> registrations, @Nullable Duration retention)
       throws InterruptedException {
-    maintenance.awaitReturnedIds();
+    maintenance.awaitReports();
     return catalogue.registerTitles(guard, registrations, retention);
   }
 
@@ -154,33 +114,10 @@ public final class CatalogueRoutes {
   private List<TitleRecord> deleteTitle(HttpCall call, WriteGuard guard)
       throws IOException, InterruptedException {
     String name = call.getPathParameter("name");
-    List<TitleRecord> records = catalogue.changeState(guard, name, TitleRecord.State.DELETED);
-    if (records.isEmpty()) {
+    if (!catalogue.changeState(guard, name, TitleRecord.State.DELETED)) {
       throw Routes.describeUnknownTitle(name);
     }
-    return records;
-  }
-
-  private List<Integer> mergeRecords(HttpCall call) throws IOException, InterruptedException {
-    if (!returnPermits.tryAcquire(RETURN_QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-      throw new HttpError(503, "too many followers are returning records");
-    }
-    var permitEnd = new CompletableFuture<Boolean>();
-    var _ = permitEnd.thenRun(returnPermits::release);
-    var bodyTimeout =
-        CompletableFuture.runAsync(
-            () -> permitEnd.complete(true),
-            CompletableFuture.delayedExecutor(RETURN_BODY_TIMEOUT_SECONDS, TimeUnit.SECONDS));
-    try {
-      List<SignedTitleRecord> records = Arrays.asList(call.readJson(SignedTitleRecord[].class));
-      bodyTimeout.cancel(false);
-      if (records.contains(null)) {
-        throw new HttpError(400, "the request body has a null; expected signed records");
-      }
-      return catalogue.mergeRecords(records, createSigner());
-    } finally {
-      permitEnd.complete(true);
-    }
+    return catalogue.listRecords(name);
   }
 
   /** No viewer has the id 0, so its pass proves that the caller has the access keys. */
@@ -211,9 +148,5 @@ public final class CatalogueRoutes {
       }
     }
     return titleIds;
-  }
-
-  private DocumentSigner createSigner() {
-    return new DocumentSigner(keyRing.get(), "catalogue");
   }
 }

@@ -1,5 +1,7 @@
 package com.sowatch.tracker.admin;
 
+import com.sowatch.tracker.control.WriteGuard;
+import com.sowatch.admin.CatalogueStatus;
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
 import com.sowatch.admin.ClusterStatus;
@@ -42,6 +44,7 @@ public final class ClusterRoutes {
 
   private final String clusterId;
   private final FleetMonitor fleet;
+  private final FollowerRoutes followers;
   private final NodeWarnings warnings;
   private final ControlPlane control;
 
@@ -68,8 +71,9 @@ public final class ClusterRoutes {
   }
 
   public ClusterRoutes(
-      String clusterId, ControlPlane control, FleetMonitor fleet, NodeWarnings warnings) {
+      String clusterId, ControlPlane control, FleetMonitor fleet, FollowerRoutes followers, NodeWarnings warnings) {
     this.fleet = fleet;
+    this.followers = followers;
     this.warnings = warnings;
     this.clusterId = clusterId;
     this.control = control;
@@ -88,14 +92,14 @@ public final class ClusterRoutes {
             control.getLayout().getValue().getMembers().stream()
                 .map(TrackerNode::adminUrl)
                 .toList());
-    Routes.addWriteRoute(
+    addJsonRoute(
         http,
         "PUT",
         "/v1/nodes/{id}/state",
-        control.getStore(),
-        (call, guard) ->
+        Access.OPERATOR,
+        call ->
             operations.setNodeState(
-                guard,
+                WriteGuard.fromMembershipCall(call, control.getStore()),
                 (int) Routes.parseNumber("id", call.getPathParameter("id"), 0, Integer.MAX_VALUE),
                 call.readJson(StateRequest.class).state));
     Routes.addWriteRoute(
@@ -142,11 +146,12 @@ public final class ClusterRoutes {
     if (!otherIds.isEmpty()) {
       allWarnings.addFirst(OtherFounding.describeContact(otherIds));
     }
+    CatalogueStatus catalogue = followers.getStatus();
     return new ClusterStatus(
         clusterId,
         control.getNodeId(),
         control.getRoutingVersion(),
-        view.isReady() && !servers.isDegraded() && otherIds.isEmpty(),
+        view.isReady() && !servers.isDegraded() && otherIds.isEmpty() && catalogue.divergedTitleCount() == 0,
         view.isReady(),
         view.isBalanced(),
         layout.getMembers().stream().map(node -> describeNode(view, node)).toList(),
@@ -155,6 +160,7 @@ public final class ClusterRoutes {
             .toList(),
         findHotTitles(layout, shards.values()),
         servers.limitServers(MAX_SERVER_COUNT),
+        catalogue,
         allWarnings);
   }
 

@@ -29,6 +29,7 @@ public final class MonitoringRoutes implements AutoCloseable {
   private final DataPlaneMetrics metrics;
   private final TrafficRecorder recorder;
   private final FleetMonitor fleet;
+  private final FollowerRoutes followers;
   private final NodeWarnings warnings;
   private final RepeatingTask sampler = new RepeatingTask("traffic", WINDOW, this::sampleTraffic);
   private Map<String, Long> lastTotals = Map.of();
@@ -42,8 +43,10 @@ public final class MonitoringRoutes implements AutoCloseable {
       DataPlaneMetrics metrics,
       TrafficRecorder recorder,
       FleetMonitor fleet,
+      FollowerRoutes followers,
       NodeWarnings warnings) {
     this.fleet = fleet;
+    this.followers = followers;
     this.warnings = warnings;
     this.control = control;
     this.metrics = metrics;
@@ -59,7 +62,7 @@ public final class MonitoringRoutes implements AutoCloseable {
         "GET",
         "/metrics",
         Access.PUBLIC,
-        call -> TrackerMetrics.sendMetrics(call, control, metrics, recorder, fleet, warnings));
+        call -> TrackerMetrics.sendMetrics(call, control, metrics, recorder, fleet, followers, warnings));
     StatusPage.addRoutes(http);
     Routes.addJsonRoute(http, "GET", "/v1/traffic", Access.OPERATOR, _ -> collectTraffic());
   }

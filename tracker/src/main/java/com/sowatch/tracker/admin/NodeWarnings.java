@@ -40,9 +40,11 @@ public final class NodeWarnings {
 
   List<String> collectWarnings() throws InterruptedException {
     List<Integer> nodeIds = control.getLayout().getValue().getMemberIds();
-    return control.getRpc().callNodes(nodeIds, LIST, true).entrySet().stream()
-        .flatMap(
-            node -> Stream.of(node.getValue()).map(text -> "node " + node.getKey() + ": " + text))
+    return Stream.concat(
+            Stream.ofNullable(control.getStore().getFeatureVersion().findObstacle()),
+            control.getRpc().callNodes(nodeIds, LIST, true).entrySet().stream()
+                .flatMap(
+                    node -> Stream.of(node.getValue()).map(text -> "node " + node.getKey() + ": " + text)))
         .toList();
   }
 

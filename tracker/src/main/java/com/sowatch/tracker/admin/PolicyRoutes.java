@@ -127,7 +127,7 @@ public final class PolicyRoutes {
         store,
         (call, guard) -> {
           String name = call.getPathParameter("name");
-          if (catalogue.changeState(guard, name, state).isEmpty()) {
+          if (!catalogue.changeState(guard, name, state)) {
             throw Routes.describeUnknownTitle(name);
           }
           return describePolicy(policy.getValue());
@@ -163,9 +163,9 @@ public final class PolicyRoutes {
       WriteGuard guard, String subject, String field, Function<JsonNode, Object> change)
       throws InterruptedException {
     return describePolicy(
-        catalogue.updatePolicy(
+        policy.updateValue(
             guard,
-            subject,
+            "policy/" + subject,
             old -> {
               ObjectNode tree = Json.MAPPER.valueToTree(old);
               tree.set(field, Json.MAPPER.valueToTree(change.apply(tree.required(field))));

@@ -42,7 +42,6 @@ final class Routes {
         call -> {
           if (!parseFlag(call, "allow_stale")) {
             store.confirmCopy();
-            new Catalogue(store).adoptEarlierRelease();
           } else if (store.getValue(ControlPlane.LAYOUT_KEY) == null) {
             throw new HttpError(503, ControlPlane.UNINITIALIZED_PROBLEM);
           }

@@ -167,8 +167,10 @@ public final class TitleRoutes {
             : (int) Routes.parseNumber("id", idText, 0, Limits.MAX_TITLE_ID);
     TitleRecord record = catalogue.findRecord(titleId);
     if (record == null || !record.entry().name().equals(name)) {
-      // A viewer may have opened the title under an id that another has taken since a loss.
-      record = catalogue.findStoppedFormerRecord(name, titleId);
+      // The shards know only ids, so they cannot locate a diverged title whose id is reused.
+      boolean isReused = record != null;
+      TitleRecord diverged = catalogue.findDivergedRecord(name, titleId);
+      record = isReused && diverged != null && diverged.isAvailable() ? null : diverged;
     }
     if (record == null) {
       throw Routes.describeUnknownTitle(name);

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.admin;
 
+import com.sowatch.admin.CatalogueStatus;
 import com.sowatch.admin.FleetStatus;
 import com.sowatch.http.HttpCall;
 import com.sowatch.protocol.Purpose;
@@ -54,6 +55,7 @@ final class TrackerMetrics {
       DataPlaneMetrics dataPlane,
       TrafficRecorder traffic,
       FleetMonitor fleet,
+      FollowerRoutes followers,
       NodeWarnings warnings)
       throws IOException {
     var metrics = new TrackerMetrics();
@@ -62,6 +64,7 @@ final class TrackerMetrics {
     metrics.addLatency(dataPlane);
     metrics.addTraffic(traffic);
     metrics.addFleet(fleet.findLocalStatus());
+    metrics.addCatalogue(followers.getStatus());
     metrics.addCertificates(warnings.getCertificateExpiries());
     var writer = PrometheusTextFormatWriter.create();
     writer.write(call.startStream(writer.getContentType()), metrics.snapshots.build());
@@ -140,6 +143,17 @@ final class TrackerMetrics {
       addGauge("server_slots", "Slots that live servers give the led shards.", fleet.slotCount());
       addGauge("server_leases", "Leases of those slots.", fleet.leaseCount());
     }
+  }
+
+  private void addCatalogue(CatalogueStatus catalogue) {
+    addGauge(
+        "diverged_titles",
+        "Titles with writes that followers have and the trackers lack.",
+        catalogue.divergedTitleCount());
+    addGauge(
+        "unconfirmed_followers",
+        "Servers and account services that have not confirmed a withdrawal.",
+        catalogue.unconfirmedFollowers().size());
   }
 
   private void addCertificates(Map<String, Instant> expiriesByListener) {

@@ -1,8 +1,11 @@
 package com.sowatch.tracker.control;
 
 import com.google.common.collect.Sets;
-import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.CataloguePoll;
+import com.sowatch.admin.CataloguePosition;
+import com.sowatch.admin.CatalogueUpdate;
+import com.sowatch.replication.ReplicationException;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
@@ -29,19 +32,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The registered titles. An id names one content forever; a name refers to its latest id. Servers
- * and account services keep signed records, and return those that a restore has lost.
+ * and account services follow its changes, and report a {@link Divergence} if it loses some.
  */
 public final class Catalogue {
   /** By id, the epoch second in which a successor was first located. Its name never goes back. */
   public static final String SERVED_PREFIX = "titles/served/";
 
-  private static final Logger LOG = LoggerFactory.getLogger(Catalogue.class);
   private static final int PAGE_RECORD_COUNT = 2_000;
 
   private final ControlStore store;
   private final CatalogueIndex index;
   private final InstantSource clock;
-  private final ReentrantLock mergeLock = new ReentrantLock(true);
 
   public Catalogue(ControlStore store) {
     this(store, InstantSource.system());
@@ -88,6 +89,7 @@ public final class Catalogue {
     if (edit.hasClaimedName(guard, name)) {
       return findRegisteredEntry(registration);
     }
+    edit.checkNotDiverged();
     CatalogueEntry entry = edit.registerTitle(registration, retention);
     if (entry.equals(registration.createEntry(entry.title().id()))) {
       edit.claimName(guard, name);
@@ -106,75 +108,37 @@ public final class Catalogue {
   }
 
   /**
-   * Changes the state of a name's title and of those that it replaced. Returns their records, or
-   * none if the name has no title. A deleted name may be deleted again.
+   * Changes the state of a name's title and of those that it replaced, and returns whether the name
+   * has one. A deleted name may be deleted again. A withdrawal covers diverged titles too.
    */
-  public List<TitleRecord> changeState(WriteGuard guard, String name, TitleRecord.State state)
-      throws InterruptedException {
-    boolean isKnown =
-        runEdit(edit -> {
-          if (edit.hasClaimedName(guard, name)) {
-            return true;
-          }
-          TitleRecord current = edit.findCurrentRecord(name);
-          if (current == null
-              && (state != TitleRecord.State.DELETED || listRecords(name).isEmpty())) {
-            return false;
-          }
-          for (TitleRecord replaced : listReplacedRecords(name)) {
-            changeState(edit, replaced.getId(), state);
-          }
-          if (current != null) {
-            edit.renewState(current, state);
-          } else {
-            // Followers must store a repeated deletion too, since it ends the name's lost titles.
-            edit.renewState(
-                Objects.requireNonNull(edit.findRecord(listRecords(name).getLast().getId())),
-                state);
-          }
-          edit.claimName(guard, name);
-          edit.recordDecision(name, state);
-          return true;
-        });
-    return isKnown ? listRecords(name) : List.of();
-  }
-
-  /** Commits a request's change of the policy's {@code subject} at most once. */
-  public ShardPolicy updatePolicy(
-      WriteGuard guard, String subject, UnaryOperator<ShardPolicy> change)
+  public boolean changeState(WriteGuard guard, String name, TitleRecord.State state)
       throws InterruptedException {
     return runEdit(edit -> {
-      PolicyMirror policy = edit.getPolicy();
-      if (edit.getDraft().claimSubject(guard, "policy/" + subject)) {
-        policy.checkEarlierRelease(guard);
-        policy.setPolicy(change.apply(policy.getPolicy()));
+      if (edit.hasClaimedName(guard, name)) {
+        return true;
       }
-      return policy.getPolicy();
-    });
-  }
-
-  /** Adopts what a tracker of an earlier release has written to the policy, if anything. */
-  public void adoptEarlierRelease() throws InterruptedException {
-    if (PolicyMirror.isOutdated(store.getCopy())) {
-      runEdit(_ -> true);
-    }
-  }
-
-  /** Lists in the policy the withdrawals that earlier releases stored only as records. */
-  public void mirrorWithdrawals() throws InterruptedException {
-    runEdit(edit -> {
-      Sets.symmetricDifference(findWithdrawnIds(), edit.getPolicy().getPolicy().withdrawnTitleIds())
-          .forEach(edit::mirrorRecord);
+      if (state != TitleRecord.State.WITHDRAWN) {
+        edit.checkNotDiverged();
+      }
+      List<DivergedRecord> pending =
+          index.listDivergedRecords(name).stream().filter(DivergedRecord::isPending).toList();
+      if (pending.isEmpty()
+          && edit.findCurrentRecord(name) == null
+          && (state != TitleRecord.State.DELETED || listRecords(name).isEmpty())) {
+        return false;
+      }
+      pending.forEach(record -> edit.putDivergedRecord(record.withWithdrawal(edit.getSequence())));
+      edit.changeState(name, state);
+      edit.claimName(guard, name);
       return true;
     });
   }
 
-  /** Deletes replaced titles, by id. */
+  /** Deletes replaced titles, unless they have changed or the catalogue has diverged. */
   public void deleteRecords(List<TitleRecord> records) throws InterruptedException {
     runEdit(edit -> {
       for (TitleRecord record : records) {
-        if (record.equals(edit.findRecord(record.getId()))) {
-          UntimedWrites.recordDecisions(edit, listRecords(record.entry().name()));
+        if (index.listPendingRecords().isEmpty() && record.equals(index.findRecord(record.getId()))) {
           edit.changeState(record, TitleRecord.State.DELETED);
         }
       }
@@ -182,7 +146,7 @@ public final class Catalogue {
     });
   }
 
-  /** Returns 0 for a title that an earlier release, or a cluster before a restore, has replaced. */
+  /** Returns 0 for a title whose replacement was imported, or is from an earlier release. */
   public long findRetentionSeconds(int titleId) {
     String text = store.getValue(CatalogueEdit.RETENTION_PREFIX + titleId);
     return text == null ? 0 : Long.parseLong(text);
@@ -193,92 +157,64 @@ public final class Catalogue {
     return index.listReplacedRecords();
   }
 
-  public CatalogueChanges readChanges(
-      long afterRevision, DocumentSigner signer, String clusterId, String samplePass) {
-    boolean isCurrent = store.isFollowingLeader();
-    CatalogueIndex.Page page = index.readPage(afterRevision, PAGE_RECORD_COUNT);
-    List<SignedTitleRecord> records =
-        page.changes().stream()
-            .map(change ->
-                new SignedTitleRecord(
-                    change.record(),
-                    signer.signText(formatSignedText(change.record())),
-                    RecordHistories.signHistory(change, store.getCopy(), signer)))
-            .toList();
-    return new CatalogueChanges(
-        records,
-        page.endRevision(),
-        page.isLast(),
-        page.checksum(),
-        signer.getKeyId(),
-        isCurrent,
-        clusterId,
-        page.publicationChecksum(),
-        samplePass,
-        VersionTimes.signTime(store, signer));
-  }
-
   /**
-   * Adopts the records that are new here. Returns the ids of forged and conflicting ones, and of
-   * deletions that a later publication supersedes. See {@link ReusedIds} for conflicting ones.
+   * Answers a follower. Only a copy that the control group has confirmed may say that the history
+   * lacks a position, since any other may just be behind.
    */
-  public List<Integer> mergeRecords(List<SignedTitleRecord> records, DocumentSigner signer)
+  public CatalogueUpdate readUpdate(
+      CataloguePoll poll, DocumentSigner signer, String clusterId, String samplePass)
       throws InterruptedException {
-    // Every follower returns the same records, and other writes must wait for at most one of them.
-    mergeLock.lockInterruptibly();
-    try {
-      List<SignedTitleRecord> newRecords =
-          records.stream().filter(signed -> !containsRecord(signed, signer)).toList();
-      return newRecords.isEmpty() ? List.of() : commitRecords(newRecords, signer);
-    } finally {
-      mergeLock.unlock();
+    boolean isCurrent = store.isFollowingLeader();
+    if (isCurrent) {
+      store.getFeatureVersion().completeUpgrade();
     }
-  }
-
-  private boolean containsRecord(SignedTitleRecord signed, DocumentSigner signer) {
-    return signed.record().equals(index.findRecord(signed.record().getId()))
-        && RecordHistories.containsHistory(store.getCopy(), signed)
-        && signer.isAuthentic(formatSignedText(signed.record()), signed.signature());
-  }
-
-  private List<Integer> commitRecords(List<SignedTitleRecord> records, DocumentSigner signer)
-      throws InterruptedException {
-    List<Integer> rejectedIds =
-        runEdit(edit -> {
-          List<Integer> ids = new ArrayList<>();
-          for (SignedTitleRecord signed : records) {
-            if (!mergeRecord(edit, signed, signer)) {
-              ids.add(signed.record().getId());
-            }
-          }
-          return ids;
-        });
-    LOG.info(
-        "{} lost title records were returned; {} of them were rejected",
-        records.size(),
-        rejectedIds.size());
-    return rejectedIds;
-  }
-
-  private static boolean mergeRecord(
-      CatalogueEdit edit, SignedTitleRecord signed, DocumentSigner signer) {
-    TitleRecord record = signed.record();
-    boolean isDeletion = record.state() == TitleRecord.State.DELETED;
-    if (!signer.isAuthentic(formatSignedText(record), signed.signature())) {
-      if (isDeletion) {
-        edit.recordUnverifiedDeletion(record);
-      }
-      return false;
+    CataloguePosition position = poll.position();
+    CataloguePoll.Cursor cursor = poll.cursor();
+    if (cursor == null && position != null) {
+      cursor = new CataloguePoll.Cursor(position, position.sequence(), Integer.MAX_VALUE);
     }
-    TitleRecord merged =
-        RecordHistories.mergeRecord(edit, signed, signer) ? edit.findRecord(record.getId()) : null;
-    return merged != null && (!isDeletion || merged.state() == TitleRecord.State.DELETED);
+    CatalogueIndex.Page page = cursor == null ? null : index.readPage(cursor, PAGE_RECORD_COUNT);
+    if (page == null && isCurrent) {
+      store.confirmCopy();
+      page = cursor == null ? null : index.readPage(cursor, PAGE_RECORD_COUNT);
+    }
+    boolean isSnapshot = page == null;
+    if (isSnapshot && poll.cursor() == null && (isCurrent || position == null)) {
+      page = index.readPage(null, PAGE_RECORD_COUNT);
+    }
+    if (page == null) {
+      throw new ReplicationException("this tracker's copy of the catalogue lacks the poll's position");
+    }
+    StoredRecord last = page.isLast() ? null : page.records().getLast();
+    return new CatalogueUpdate(
+        page.records().stream().map(record -> record.signRecord(signer)).toList(),
+        page.head(),
+        isSnapshot,
+        isCurrent,
+        page.isDiverged(),
+        page.resolutionId(),
+        page.withdrawnNames(),
+        signer.getKeyId(),
+        clusterId,
+        samplePass,
+        VersionTimes.signTime(store, signer),
+        last == null ? null : new CataloguePoll.Cursor(page.head(), last.sequence(), last.getId()));
+  }
+
+  /** Returns whether the local copy's history has {@code position} among its recent writes. */
+  public boolean containsPosition(CataloguePosition position) {
+    return index.containsPosition(position);
+  }
+
+  /** Returns, by name, the sequence that a follower needs to know of its withdrawal or deletion. */
+  public Map<String, Long> getWithdrawalSequences() {
+    return index.getWithdrawalSequences();
   }
 
   /** Keeps registrations from taking an id up to the record's. Returns whether it is authentic. */
   public boolean reserveIds(SignedTitleRecord signed, DocumentSigner signer)
       throws InterruptedException {
-    return signer.isAuthentic(formatSignedText(signed.record()), signed.signature())
+    return StoredRecord.isAuthentic(signed, signer)
         && runEdit(edit -> {
           edit.reserveLostIds(signed.record().getId());
           return true;
@@ -311,9 +247,17 @@ public final class Catalogue {
     return index.findRecord(titleId);
   }
 
-  /** Returns the withdrawal or deletion that covers {@code name} under a reused id, or null. */
-  public @Nullable TitleRecord findStoppedFormerRecord(String name, int formerId) {
-    return index.findStoppedFormerRecord(name, formerId);
+  /**
+   * Returns a title that only followers have, if it awaits the operator's decision or is not
+   * available. Its viewers ask for it by name and id.
+   */
+  public @Nullable TitleRecord findDivergedRecord(String name, int titleId) {
+    return index.listDivergedRecords(name).stream()
+        .filter(each -> each.isPending() || !each.getEffectiveRecord().isAvailable())
+        .map(DivergedRecord::getEffectiveRecord)
+        .filter(record -> record.getId() == titleId)
+        .max(Comparator.comparingLong(TitleRecord::version))
+        .orElse(null);
   }
 
   public @Nullable String findName(int titleId) {
@@ -334,22 +278,9 @@ public final class Catalogue {
     return index.listRecords(name);
   }
 
-  /** Returns a name's titles in the order in which they had it: by id, except after a loss. */
+  /** Returns a name's titles in the order in which they had it. */
   public List<TitleRecord> listSuccession(String name) {
-    return index.listRecords(name).stream()
-        .sorted(
-            Comparator.comparing(TitleRecord::isCurrent)
-                .thenComparing(
-                    record -> store.getValue(CatalogueEdit.YIELDED_PREFIX + record.getId()) == null)
-                .thenComparingInt(record -> ReusedIds.findOriginalId(record, store::getValue)))
-        .toList();
-  }
-
-  /** Returns the earlier titles of a name that are not deleted yet, by id. */
-  public List<TitleRecord> listReplacedRecords(String name) {
-    return index.listReplacedRecords().stream()
-        .filter(record -> record.entry().name().equals(name))
-        .toList();
+    return index.listRecords(name).stream().sorted(CatalogueEdit.SUCCESSION).toList();
   }
 
   public Set<Integer> findWithdrawnIds() {
@@ -370,31 +301,14 @@ public final class Catalogue {
     return index.getUnavailableIds();
   }
 
-  private static void changeState(CatalogueEdit edit, int titleId, TitleRecord.State state) {
-    TitleRecord record = edit.findRecord(titleId);
-    if (record != null) {
-      edit.changeState(record, state);
-    }
-  }
-
-  /** Signatures are stored, so this form must never change. */
-  static String formatSignedText(TitleRecord record) {
-    CatalogueEntry entry = record.entry();
-    return List.of(
-            record.getId(),
-            entry.title().byteCount(),
-            entry.title().pieceBytes(),
-            entry.title().pieceDurationMs(),
-            record.state(),
-            record.deletionEpochSecond(),
-            record.version(),
-            entry.manifestDigest(),
-            entry.name())
-        .toString();
-  }
-
   <T> T runEdit(Function<CatalogueEdit, T> body) throws InterruptedException {
+    store.getFeatureVersion().completeUpgrade();
+    return runUncheckedEdit(body);
+  }
+
+  /** Like {@link #runEdit}, also before the migration. */
+  <T> T runUncheckedEdit(Function<CatalogueEdit, T> body) throws InterruptedException {
     return store.runTransaction(
-        draft -> new CatalogueEdit(draft, index, store.getCopy(), clock.instant()).applyBody(body));
+        draft -> body.apply(new CatalogueEdit(draft, index, store.getCopy(), clock.instant())));
   }
 }

@@ -1,82 +1,105 @@
 package com.sowatch.tracker.control;
 
-import com.google.common.collect.HashMultimap;
+import com.sowatch.protocol.auth.ContentTag;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.CataloguePoll;
+import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
-import com.sowatch.protocol.auth.ContentTag;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The titles in a tracker's copy of the control table, by id and in the order of their changes.
- * Each read first applies the table's changes. Thread-safe.
+ * The catalogue in a tracker's copy of the control table: the titles by id, by name and in the
+ * order of their changes, and the history. Each read first applies the table's changes.
+ * Thread-safe.
  */
 final class CatalogueIndex {
   /** By name, the entry of the current title. */
   static final String ENTRY_PREFIX = "titles/entry/";
 
-  /** By id, the record of a title that has changed since its registration. */
+  /** By id, the record. Earlier releases stored none for an unchanged first title of a name. */
   static final String RECORD_PREFIX = "titles/record/";
 
-  /** Release 0.1 stored withdrawals here. Without a record, they count as one of version 1. */
-  private static final String POLICY_KEY = ControlPlane.POLICY_KEY;
+  /** By id, the record's {@link Writes}. */
+  static final String WRITES_PREFIX = "titles/writes/";
 
-  /** Whole revisions, as in {@link ControlTable.Page}. */
+  /** The latest {@link CataloguePosition}. The migration writes the first. */
+  static final String HEAD_KEY = "titles/head";
+
+  /** The request id of the latest import or discard. */
+  static final String RESOLUTION_ID_KEY = "titles/resolution-id";
+
+  /** A follower with an older position gets a snapshot, so the bound affects only the cost. */
+  static final int LOG_LENGTH = 4_096;
+
+  private static final String LOG_PREFIX = "titles/log/";
+
+  record Writes(List<String> writeIds, long sequence) {}
+
+  /** Records in the order of their changes, and the state of the catalogue that has them. */
   record Page(
-      List<Change> changes,
-      long endRevision,
+      List<StoredRecord> records,
       boolean isLast,
-      int checksum,
-      long publicationChecksum) {}
+      CataloguePosition head,
+      boolean isDiverged,
+      String resolutionId,
+      Set<String> withdrawnNames) {}
 
-  record Change(long revision, int titleId, TitleRecord record, long publicationMs) {}
+  private record Order(long sequence, int titleId) {}
 
   private final ControlTable table;
-  private final Map<Integer, Change> changesById = new HashMap<>();
-  private final TreeSet<Change> changes =
-      new TreeSet<>(Comparator.comparingLong(Change::revision).thenComparingInt(Change::titleId));
+  private final Map<Integer, StoredRecord> recordsById = new HashMap<>();
+  private final NavigableMap<Order, StoredRecord> recordsByOrder =
+      new TreeMap<>(Comparator.comparingLong(Order::sequence).thenComparingInt(Order::titleId));
   private final SetMultimap<String, Integer> idsByName =
       MultimapBuilder.hashKeys().treeSetValues().build();
   private final Set<Integer> replacedIds = new TreeSet<>();
   private final Set<Integer> unavailableIds = new HashSet<>();
   private final Map<Integer, Long> undoTimesNs = new HashMap<>();
-  private final Map<Integer, Integer> originalIdsById = new HashMap<>();
-  private final SetMultimap<String, Integer> formerIdsByName = HashMultimap.create();
-  private @Nullable Set<Integer> ambiguousIds;
+  private final Map<String, String> historyValues = new HashMap<>();
+  private DivergenceIndex divergence = new DivergenceIndex();
   private @Nullable Set<Integer> unavailableIdsCopy;
   private @Nullable Map<Integer, ContentTag> contentTags;
   private @Nullable TitleStateLog stateLog;
+  private @Nullable Map<String, Long> withdrawalSequences;
   private Set<Integer> policyWithdrawnIds = Set.of();
   private long revision;
-  private int checksum;
-  private long publicationChecksum;
 
   CatalogueIndex(ControlTable table) {
     this.table = table;
   }
 
-  synchronized @Nullable TitleRecord findRecord(int titleId) {
+  static String formatLogKey(long sequence) {
+    return LOG_PREFIX + sequence % LOG_LENGTH;
+  }
+
+  synchronized @Nullable StoredRecord findStoredRecord(int titleId) {
     applyChanges();
-    Change change = changesById.get(titleId);
-    return change == null ? null : change.record;
+    return recordsById.get(titleId);
+  }
+
+  @Nullable TitleRecord findRecord(int titleId) {
+    StoredRecord stored = findStoredRecord(titleId);
+    return stored == null ? null : stored.record();
   }
 
   /** Returns the {@link System#nanoTime} at which the title last became available again. */
@@ -87,75 +110,76 @@ final class CatalogueIndex {
 
   synchronized List<TitleRecord> listRecords() {
     applyChanges();
-    return changes.stream().map(Change::record).toList();
+    return recordsByOrder.values().stream().map(StoredRecord::record).toList();
   }
 
   /** Returns the records of one name, by id. */
   synchronized List<TitleRecord> listRecords(String name) {
     applyChanges();
-    return getRecords(idsByName.get(name));
+    return streamRecords(idsByName.get(name)).map(StoredRecord::record).toList();
   }
 
   /** Returns the titles that have been replaced and not yet deleted, by id. */
   synchronized List<TitleRecord> listReplacedRecords() {
     applyChanges();
-    return getRecords(replacedIds);
+    return streamRecords(replacedIds).map(StoredRecord::record).toList();
   }
 
-  private List<TitleRecord> getRecords(Set<Integer> ids) {
-    return ids.stream().map(id -> Objects.requireNonNull(changesById.get(id)).record).toList();
+  synchronized List<DivergedRecord> listDivergedRecords(String name) {
+    applyChanges();
+    return divergence.listRecords(name);
+  }
+
+  /** Returns the diverged records that await the operator's decision, by name. */
+  synchronized List<DivergedRecord> listPendingRecords() {
+    applyChanges();
+    return divergence.listPendingRecords();
   }
 
   /** Returns the withdrawn and deleted ids: the same instance while they do not change. */
   synchronized Set<Integer> getUnavailableIds() {
     applyChanges();
     if (unavailableIdsCopy == null) {
-      unavailableIdsCopy = Set.copyOf(unavailableIds);
+      Stream<Integer> divergedIds =
+          divergence
+              .streamUnavailableRecords()
+              .map(diverged -> diverged.signed().record().getId())
+              .filter(titleId -> !recordsById.containsKey(titleId));
+      unavailableIdsCopy =
+          Stream.concat(unavailableIds.stream(), divergedIds)
+              .collect(Collectors.toUnmodifiableSet());
     }
     return unavailableIdsCopy;
   }
 
-  /** Returns each id for which {@link #findStoppedFormerRecord} has a record. */
-  synchronized Set<Integer> getAmbiguousIds() {
+  /** See {@link Catalogue#getWithdrawalSequences}. */
+  synchronized Map<String, Long> getWithdrawalSequences() {
     applyChanges();
-    if (ambiguousIds == null) {
-      ambiguousIds =
-          Stream.concat(
-                  Maps.filterKeys(originalIdsById, unavailableIds::contains).values().stream(),
-                  formerIdsByName.entries().stream()
-                      .filter(each -> findStoppedRecord(each.getKey()) != null)
-                      .map(Map.Entry::getValue))
-              .collect(Collectors.toUnmodifiableSet());
+    if (withdrawalSequences == null) {
+      Map<String, Long> sequences = new HashMap<>();
+      streamRecords(unavailableIds)
+          .filter(stored -> stored.record().deletionEpochSecond() == 0)
+          .forEach(stored ->
+              sequences.merge(
+                  stored.record().entry().name(), Math.max(1, stored.sequence()), Math::max));
+      divergence
+          .streamUnavailableRecords()
+          .filter(diverged -> diverged.withdrawalSequence() > 0)
+          .forEach(each -> sequences.merge(each.getName(), each.withdrawalSequence(), Math::max));
+      withdrawalSequences = Map.copyOf(sequences);
     }
-    return ambiguousIds;
+    return withdrawalSequences;
   }
 
-  /** Returns the withdrawal or deletion that covers {@code name} under a reused id, or null. */
-  synchronized @Nullable TitleRecord findStoppedFormerRecord(String name, int formerId) {
-    return listRecords(name).stream()
-        .filter(record -> !record.isAvailable())
-        .filter(record -> Objects.equals(originalIdsById.get(record.getId()), formerId))
-        .findFirst()
-        .orElse(formerIdsByName.containsEntry(name, formerId) ? findStoppedRecord(name) : null);
-  }
-
-  /** Returns the title that {@code name} had last, unless that is available. */
-  private @Nullable TitleRecord findStoppedRecord(String name) {
-    return getRecords(idsByName.get(name)).stream()
-        .max(Comparator.comparing(TitleRecord::isCurrent).thenComparingLong(TitleRecord::version))
-        .filter(record -> !record.isAvailable())
-        .orElse(null);
-  }
-
-  /** Returns the tag of every title, by id: the same instance while no record changes. */
+  /** Returns the tag of every title, by id: the same instance while no title is added. */
   synchronized Map<Integer, ContentTag> getContentTags() {
     applyChanges();
     if (contentTags == null) {
       contentTags =
           Map.copyOf(
               Maps.transformValues(
-                  changesById,
-                  change -> ContentTag.fromDigest(change.record.entry().manifestDigest())));
+                  recordsById,
+                  stored -> ContentTag.fromDigest(stored.record().entry().manifestDigest())));
     }
     return contentTags;
   }
@@ -165,35 +189,55 @@ final class CatalogueIndex {
     if (stateLog == null) {
       stateLog =
           new TitleStateLog(
-              changes.stream()
-                  .filter(change -> change.record.version() > 0)
-                  .map(change ->
+              recordsByOrder.values().stream()
+                  .filter(stored -> stored.record().version() > 0)
+                  .map(stored ->
                       new TitleStateLog.Entry(
-                          change.revision,
+                          stored.sequence(),
                           new TitleState(
-                              change.titleId,
-                              change.record.version(),
-                              change.record.isAvailable())))
+                              stored.getId(),
+                              stored.record().version(),
+                              stored.record().isAvailable())))
                   .toList());
     }
     return stateLog;
   }
 
-  synchronized Page readPage(long afterRevision, int minRecordCount) {
+  synchronized boolean containsPosition(CataloguePosition position) {
     applyChanges();
-    List<Change> records = new ArrayList<>();
-    long endRevision = afterRevision;
-    if (afterRevision < revision && !changes.isEmpty()) {
-      for (Change change :
-          changes.tailSet(new Change(afterRevision + 1, -1, changes.first().record, 0))) {
-        if (records.size() >= minRecordCount && change.revision != endRevision) {
-          return new Page(records, endRevision, false, checksum, publicationChecksum);
-        }
-        records.add(change);
-        endRevision = change.revision;
-      }
+    return Json.toText(position).equals(historyValues.get(formatLogKey(position.sequence())));
+  }
+
+  /**
+   * Returns up to {@code maxRecordCount} records after {@code cursor}, or from the start if that is
+   * null. Returns null if the history lacks the cursor's head, or has not begun.
+   */
+  synchronized @Nullable Page readPage(CataloguePoll.@Nullable Cursor cursor, int maxRecordCount) {
+    applyChanges();
+    String headText = historyValues.get(HEAD_KEY);
+    if (headText == null || (cursor != null && !containsPosition(cursor.head()))) {
+      return null;
     }
-    return new Page(records, revision, true, checksum, publicationChecksum);
+    Map<Order, StoredRecord> remaining =
+        cursor == null
+            ? recordsByOrder
+            : recordsByOrder.tailMap(new Order(cursor.sequence(), cursor.titleId()), false);
+    List<StoredRecord> records = remaining.values().stream().limit(maxRecordCount).toList();
+    return new Page(
+        records,
+        records.size() < maxRecordCount,
+        Json.MAPPER.readValue(headText, CataloguePosition.class),
+        !divergence.listPendingRecords().isEmpty(),
+        historyValues.getOrDefault(RESOLUTION_ID_KEY, ""),
+        divergence
+            .streamUnavailableRecords()
+            .filter(DivergedRecord::isPending)
+            .map(DivergedRecord::getName)
+            .collect(Collectors.toSet()));
+  }
+
+  private Stream<StoredRecord> streamRecords(Collection<Integer> titleIds) {
+    return titleIds.stream().map(id -> Objects.requireNonNull(recordsById.get(id)));
   }
 
   private void applyChanges() {
@@ -201,110 +245,95 @@ final class CatalogueIndex {
       return;
     }
     ControlTable.Page page = table.readPage(revision, Long.MAX_VALUE);
-    Set<Integer> withdrawnIds = readPolicyWithdrawals(page, policyWithdrawnIds);
     if (ControlTable.getEpoch(page.endRevision()) != ControlTable.getEpoch(revision)
-        || Sets.symmetricDifference(withdrawnIds, policyWithdrawnIds).stream()
-            .anyMatch(titleId -> table.getEntry(RECORD_PREFIX + titleId).value() == null)) {
+        || !readPolicyWithdrawals(page, policyWithdrawnIds).equals(policyWithdrawnIds)) {
       page = table.readAll();
-      withdrawnIds = readPolicyWithdrawals(page, Set.of());
-      changesById.clear();
-      changes.clear();
-      idsByName.clear();
-      replacedIds.clear();
-      unavailableIds.clear();
-      originalIdsById.clear();
-      formerIdsByName.clear();
-      unavailableIdsCopy = null;
-      contentTags = null;
-      stateLog = null;
-      checksum = 0;
-      publicationChecksum = 0;
-      revision = 0;
+      policyWithdrawnIds = readPolicyWithdrawals(page, Set.of());
+      clearIndex();
     }
-    policyWithdrawnIds = withdrawnIds;
-    ambiguousIds = null;
+    Map<Integer, TitleRecord> records = new HashMap<>();
+    Map<Integer, Writes> writes = new HashMap<>();
     for (ControlTable.Entry entry : page.entries()) {
-      if (entry.value() != null && entry.key().startsWith(RECORD_PREFIX)) {
-        addRecord(Json.MAPPER.readValue(entry.value(), TitleRecord.class), entry.revision());
-      } else if (entry.value() != null && entry.key().startsWith(ENTRY_PREFIX)) {
-        addEntry(Json.MAPPER.readValue(entry.value(), CatalogueEntry.class), entry.revision());
-      } else if (entry.value() != null && entry.key().startsWith(ReusedIds.ORIGINAL_ID_PREFIX)) {
-        originalIdsById.put(parseTitleId(entry.key()), Integer.valueOf(entry.value()));
-      } else if (entry.value() != null && entry.key().startsWith(ReusedIds.FORMER_ID_PREFIX)) {
-        String[] parts = entry.key().substring(ReusedIds.FORMER_ID_PREFIX.length()).split("/", 2);
-        formerIdsByName.put(parts[1], Integer.valueOf(parts[0]));
+      String key = entry.key();
+      String value = entry.value();
+      if (key.startsWith(DivergedRecord.KEY_PREFIX)) {
+        divergence.applyEntry(entry);
+        unavailableIdsCopy = null;
+        withdrawalSequences = null;
+      } else if (value != null && key.startsWith(RECORD_PREFIX)) {
+        TitleRecord record = Json.MAPPER.readValue(value, TitleRecord.class);
+        records.put(record.getId(), record);
+      } else if (value != null && key.startsWith(ENTRY_PREFIX)) {
+        TitleRecord record = inferRecord(Json.MAPPER.readValue(value, CatalogueEntry.class));
+        if (!recordsById.containsKey(record.getId())) {
+          records.putIfAbsent(record.getId(), record);
+        }
+      } else if (value != null && key.startsWith(WRITES_PREFIX)) {
+        writes.put(
+            Integer.valueOf(key.substring(WRITES_PREFIX.length())),
+            Json.MAPPER.readValue(value, Writes.class));
+      } else if (value != null
+          && (key.startsWith(LOG_PREFIX) || key.equals(HEAD_KEY) || key.equals(RESOLUTION_ID_KEY))) {
+        historyValues.put(key, value);
       }
     }
-    page.entries().forEach(this::addHistory);
+    streamRecords(writes.keySet().stream().filter(recordsById::containsKey).toList())
+        .forEach(stored -> records.putIfAbsent(stored.getId(), stored.record()));
+    records.forEach((titleId, record) -> {
+      Writes latest = writes.getOrDefault(titleId, new Writes(List.of(), 0));
+      addRecord(new StoredRecord(record, latest.writeIds, latest.sequence));
+    });
     revision = page.endRevision();
   }
 
-  /** Counts a publication, or the first location of a successor, as a change of the title. */
-  private void addHistory(ControlTable.Entry entry) {
-    String key = entry.key();
-    boolean isPublication = key.startsWith(CatalogueEdit.PUBLICATION_PREFIX);
-    Change previous =
-        isPublication || key.startsWith(Catalogue.SERVED_PREFIX)
-            ? changesById.get(parseTitleId(key))
-            : null;
-    if (previous != null) {
-      var change =
-          new Change(
-              Math.max(previous.revision, entry.revision()),
-              previous.titleId,
-              previous.record,
-              isPublication ? DecisionRestorer.parseTimeMs(entry.value()) : previous.publicationMs);
-      changes.remove(previous);
-      changes.add(change);
-      changesById.put(change.titleId, change);
-      publicationChecksum += change.publicationMs - previous.publicationMs;
-    }
+  private void clearIndex() {
+    recordsById.clear();
+    recordsByOrder.clear();
+    idsByName.clear();
+    replacedIds.clear();
+    unavailableIds.clear();
+    historyValues.clear();
+    divergence = new DivergenceIndex();
+    contentTags = null;
+    unavailableIdsCopy = null;
+    stateLog = null;
+    withdrawalSequences = null;
   }
 
-  private static int parseTitleId(String key) {
-    return Integer.parseInt(key.substring(key.lastIndexOf('/') + 1));
-  }
-
+  /** Release 33d20ae stored withdrawals in the policy. They bind before the migration too. */
   private static Set<Integer> readPolicyWithdrawals(ControlTable.Page page, Set<Integer> previous) {
     for (ControlTable.Entry entry : page.entries()) {
-      if (entry.key().equals(POLICY_KEY) && entry.value() != null) {
+      if (entry.key().equals(ControlPlane.POLICY_KEY) && entry.value() != null) {
         return Json.MAPPER.readValue(entry.value(), ShardPolicy.class).withdrawnTitleIds();
       }
     }
     return previous;
   }
 
-  private void addEntry(CatalogueEntry entry, long entryRevision) {
-    addRecord(
-        policyWithdrawnIds.contains(entry.title().id())
-            ? new TitleRecord(entry, TitleRecord.State.WITHDRAWN, 0, 1)
-            : TitleRecord.fromEntry(entry),
-        entryRevision);
+  private TitleRecord inferRecord(CatalogueEntry entry) {
+    return policyWithdrawnIds.contains(entry.title().id())
+        ? new TitleRecord(entry, TitleRecord.State.WITHDRAWN, 0, 1)
+        : TitleRecord.fromEntry(entry);
   }
 
-  private void addRecord(TitleRecord record, long recordRevision) {
+  private void addRecord(StoredRecord stored) {
+    TitleRecord record = stored.record();
     int titleId = record.getId();
-    Change previous = changesById.get(titleId);
-    if (previous != null) {
-      // A returned publication can supersede a returned deletion.
-      if (!record.isNewerThan(previous.record) && record.version() <= previous.record.version()) {
-        return;
-      }
-      if (record.isAvailable() && !previous.record.isAvailable() && previous.revision <= revision) {
+    StoredRecord previous = recordsById.put(titleId, stored);
+    if (previous == null) {
+      contentTags = null;
+      unavailableIdsCopy = null; // It may have the id as that of a diverged title.
+    } else {
+      if (record.isAvailable() && !previous.record().isAvailable()) {
         undoTimesNs.put(titleId, System.nanoTime());
       }
-      changes.remove(previous);
-      checksum -= previous.record.computeChecksum();
+      recordsByOrder.remove(new Order(previous.sequence(), titleId));
     }
-    var change =
-        new Change(recordRevision, titleId, record, previous == null ? 0 : previous.publicationMs);
-    changesById.put(titleId, change);
-    contentTags = null;
-    changes.add(change);
+    recordsByOrder.put(new Order(stored.sequence(), titleId), stored);
     idsByName.put(record.entry().name(), titleId);
-    checksum += record.computeChecksum();
     if (record.version() > 0) {
       stateLog = null;
+      withdrawalSequences = null;
     }
     if (record.isAvailable() ? unavailableIds.remove(titleId) : unavailableIds.add(titleId)) {
       unavailableIdsCopy = null;

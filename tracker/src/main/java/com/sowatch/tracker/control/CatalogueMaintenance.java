@@ -1,27 +1,18 @@
 package com.sowatch.tracker.control;
 
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/**
- * Follows a tracker's copy of the catalogue, for the {@link RegistrationHold} and the {@link
- * PolicyMirror}.
- */
+/** Follows a tracker's copy of the catalogue, for the upgrade and the {@link RegistrationHold}. */
 public final class CatalogueMaintenance {
   public static final Duration STEP_INTERVAL = Duration.ofMillis(100);
 
   private final ControlStore store;
-  private final Catalogue catalogue;
   private final RegistrationHold hold;
-  private final UntimedWrites untimedWrites;
-  private Set<Integer> mirroredIds = Set.of();
 
   /** {@code isRestart} is whether the tracker has started with data. */
   public CatalogueMaintenance(ControlStore store, boolean isRestart) {
     this.store = store;
-    catalogue = new Catalogue(store);
-    untimedWrites = new UntimedWrites(store);
     hold = new RegistrationHold(isRestart, System.nanoTime());
   }
 
@@ -32,17 +23,13 @@ public final class CatalogueMaintenance {
     }
     observeEpoch();
     store.getColdStartDetector().checkStart(store);
-    catalogue.adoptEarlierRelease();
-    untimedWrites.assignTimes();
-    Set<Integer> unavailableIds = catalogue.getUnavailableIds();
-    if (store.isLeader() && !unavailableIds.equals(mirroredIds)) {
-      catalogue.mirrorWithdrawals();
-      mirroredIds = unavailableIds;
+    if (store.isLeader()) {
+      store.getFeatureVersion().completeUpgrade();
     }
   }
 
-  /** Waits until the catalogue may assign ids. A write's guard detects any later epoch. */
-  public void awaitReturnedIds() throws InterruptedException {
+  /** Waits until followers have had time to report lost titles. A write's guard detects any later epoch. */
+  public void awaitReports() throws InterruptedException {
     if (!store.isFollowingLeader()) {
       store.readLatestRevision();
     }

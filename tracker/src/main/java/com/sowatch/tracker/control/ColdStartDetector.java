@@ -1,7 +1,6 @@
 package com.sowatch.tracker.control;
 
 import com.sowatch.replication.ReplicationException;
-import com.sowatch.replication.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -54,15 +53,6 @@ final class ColdStartDetector {
     List<Integer> silentIds = hostIds.stream().filter(id -> !answers.containsKey(id)).toList();
     if (2 * silentIds.size() < hostIds.size()) {
       return true;
-    }
-    for (int nodeId : silentIds) {
-      try {
-        rpc.callNode(nodeId, IS_CHECKED, true);
-      } catch (ReplicationException e) {
-        if (String.valueOf(e.getMessage()).contains(Transport.NO_HANDLER_PREFIX)) {
-          return false; // A rolling upgrade has begun.
-        }
-      }
     }
     throw new ReplicationException(
         "no title id can be assigned until nodes " + silentIds + " answer");

@@ -276,7 +276,6 @@ public final class ControlPlane implements AutoCloseable {
     long ageMs = store.getConfirmationAgeMs();
     dataPlane.setContentTags(store.getCatalogueIndex().getContentTags());
     dataPlane.setTitleStates(store.getCatalogueIndex().getStateLog());
-    dataPlane.setAmbiguousTitleIds(store.getCatalogueIndex().getAmbiguousIds());
     dataPlane.setPolicy(
         policy.getValue().withWithdrawnTitleIds(store.getCatalogueIndex().getUnavailableIds()),
         ageMs);

@@ -36,6 +36,7 @@ public final class ControlStore implements AutoCloseable {
   private final TableFile file;
   private final NodeRpc rpc;
   private final ColdStartDetector coldStartDetector;
+  private final FeatureVersion featureVersion;
   private final ControlServer server;
   private final Supplier<List<Integer>> contactIds;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -109,6 +110,7 @@ public final class ControlStore implements AutoCloseable {
     this.file = new TableFile(file, copy);
     this.rpc = rpc;
     coldStartDetector = new ColdStartDetector(rpc);
+    featureVersion = new FeatureVersion(rpc, this);
     this.contactIds = contactIds;
     this.file.loadTable();
     server = new ControlServer(rpc, copy);
@@ -223,6 +225,10 @@ public final class ControlStore implements AutoCloseable {
 
   ReadBarrier getBarrier() {
     return barrier;
+  }
+
+  public FeatureVersion getFeatureVersion() {
+    return featureVersion;
   }
 
   ColdStartDetector getColdStartDetector() {

@@ -96,6 +96,8 @@ public final class FirstTable {
             Json.toText(layout),
             TermOpening.FOUNDING_ID_KEY,
             origin.founding.foundingId(),
+            FeatureVersion.KEY,
+            Integer.toString(FeatureVersion.CURRENT),
             ORIGIN_KEY,
             Json.toText(origin)));
   }

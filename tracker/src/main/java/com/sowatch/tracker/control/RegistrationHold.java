@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * Delays registrations whenever the catalogue may have lost title ids, until servers and account
- * services have returned them. Thread-safe.
+ * services have reported them. Thread-safe.
  */
 final class RegistrationHold {
   /** Every follower of the catalogue polls within this time. */
@@ -21,7 +21,7 @@ final class RegistrationHold {
     endNs = nowNs + (isRestart ? POLL_HOLD.toNanos() : 0);
   }
 
-  /** Call with the epoch of a confirmed copy, since followers return records only to such a one. */
+  /** Call with the epoch of a confirmed copy, since followers report records only to such a one. */
   synchronized void observeEpoch(long newEpoch, long nowNs) {
     if (newEpoch > epoch) {
       extendHold(epoch < 0 ? RETRY_HOLD : POLL_HOLD, nowNs);

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.replication.ReplicationException;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
@@ -45,6 +46,18 @@ public final class WriteGuard {
 
   /** Returns the guard of {@code call}; status 428 if it lacks a header. */
   public static WriteGuard fromCall(HttpCall call, ControlStore store)
+      throws HttpError, InterruptedException {
+    WriteGuard guard = fromMembershipCall(call, store);
+    try {
+      store.getFeatureVersion().completeUpgrade();
+    } catch (ReplicationException e) {
+      throw new HttpError(503, String.valueOf(e.getMessage()));
+    }
+    return guard;
+  }
+
+  /** Like {@link #fromCall}, also during an upgrade, which may need a tracker's removal. */
+  public static WriteGuard fromMembershipCall(HttpCall call, ControlStore store)
       throws HttpError, InterruptedException {
     return fromHeaders(WriteHeaders.fromCall(call, BASE_PATH), store);
   }

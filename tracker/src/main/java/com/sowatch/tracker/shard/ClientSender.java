@@ -27,9 +27,6 @@ abstract sealed class ClientSender implements Sender {
   private final long ticketKeyHigh;
   private final long ticketKeyLow;
 
-  /** Whether the exchange's pass is for one of {@link NodeState#ambiguousTitleIds}. */
-  boolean hasAmbiguousPass;
-
   /** Set by the {@link GrantChecker}, before a shard sees this sender. */
   long ticketSubject;
 

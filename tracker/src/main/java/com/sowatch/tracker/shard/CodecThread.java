@@ -150,7 +150,6 @@ final class CodecThread {
         var sender =
             new DatagramSender(
                 request.getCredential(), origin, datagram.socket(), datagram.content().remaining());
-        sender.hasAmbiguousPass = node.isAmbiguous(request.getAccessPass());
         node.metrics.exchanges.incrementCount(request.getExchange().purpose());
         if (checkGrant(request, sender, refusal -> sealReply(sender, refusal))) {
           requests.add(new Request(sender, request.getExchange(), receivedMs));

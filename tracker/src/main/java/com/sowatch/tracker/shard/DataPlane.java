@@ -189,14 +189,6 @@ public final class DataPlane implements AutoCloseable {
     node.setTitleStates(log);
   }
 
-  /**
-   * Sets the ids that a withdrawn or deleted title had before another took them. Replies to their
-   * passes have {@link Reply#isCatalogueStale}, so viewers ask the account service by name.
-   */
-  public void setAmbiguousTitleIds(Set<Integer> titleIds) {
-    node.ambiguousTitleIds = titleIds;
-  }
-
   /** Sets the tag of each registered title, by id. Passes for other content are refused. */
   public void setContentTags(Map<Integer, ContentTag> tagsByTitleId) {
     node.contentTags = tagsByTitleId;

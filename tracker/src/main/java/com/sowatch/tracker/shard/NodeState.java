@@ -28,7 +28,6 @@ final class NodeState {
   final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   volatile KeyRing keyRing;
   volatile TitleStateLog titleStates = new TitleStateLog(List.of());
-  volatile Set<Integer> ambiguousTitleIds = Set.of();
   volatile Map<Integer, ContentTag> contentTags = Map.of();
   volatile Map<Integer, List<Endpoint>> endpointsByNodeId = Map.of();
 
@@ -78,10 +77,6 @@ final class NodeState {
 
   Reply flagIfPolicyIsStale(Reply reply) {
     return isPolicyStale() ? reply.withStaleCatalogue() : reply;
-  }
-
-  boolean isAmbiguous(@Nullable AccessPass pass) {
-    return pass != null && ambiguousTitleIds.contains(pass.titleId());
   }
 
   boolean isPolicyStale() {

@@ -136,7 +136,6 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
       AuthorizedExchange request, Endpoint origin, CompletableFuture<Reply> future) {
     Exchange exchange = request.getExchange();
     FutureSender sender = new FutureSender(request.getCredential(), origin, future);
-    sender.hasAmbiguousPass = node.isAmbiguous(request.getAccessPass());
     node.metrics.exchanges.incrementCount(exchange.purpose());
     if (!callPermits.tryAcquire()) {
       Reply refusal = ShardRuntime.refuseAsOverloaded(exchange, ThreadLocalRandom.current());
@@ -183,10 +182,7 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
   @Override
   public void sendReply(Sender recipient, Reply shardReply) {
     var client = (ClientSender) recipient;
-    Reply reply =
-        client.hasAmbiguousPass
-            ? shardReply.withStaleCatalogue()
-            : node.flagIfPolicyIsStale(shardReply);
+    Reply reply = node.flagIfPolicyIsStale(shardReply);
     node.metrics.recordReply(reply);
     switch (client) {
       case FutureSender sender -> sender.completeReply(reply);

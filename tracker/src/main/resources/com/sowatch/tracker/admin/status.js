@@ -87,10 +87,19 @@ function renderCluster(status) {
     ]));
 }
 
-function renderFleet({ fleet, warnings }) {
+function describeCatalogue(catalogue) {
+  const diverged = `The catalogue has diverged. Titles with writes that only followers have: ${catalogue.diverged_title_count}, `
+    + `such as ${catalogue.diverged_title_names.join(", ")}. Run "sowatch catalogue diff".`;
+  const followerIds = catalogue.unconfirmed_followers.map((follower) => follower.follower_id);
+  const unconfirmed = `Followers that have not confirmed a withdrawal: ${followerIds.length}, such as ${followerIds.slice(0, 10).join(", ")}`;
+  return [...(catalogue.diverged_title_count > 0 ? [diverged] : []), ...(followerIds.length > 0 ? [unconfirmed] : [])];
+}
+
+function renderFleet({ fleet, catalogue, warnings }) {
   const unserved = `Titles without a live server: ${fleet.unserved_title_count}, such as ${fleet.unserved_title_names.join(", ")}`;
   getElement("warnings").replaceChildren(
-    ...[...(fleet.unserved_title_count > 0 ? [unserved] : []), ...warnings].map((text) => createElement("li", text)));
+    ...[...describeCatalogue(catalogue), ...(fleet.unserved_title_count > 0 ? [unserved] : []), ...warnings]
+      .map((text) => createElement("li", text)));
   getElement("fleet").textContent =
     fleet.is_unknown ? "unknown while no shard has a leader" :
     `${fleet.live_count} live, ${fleet.down_count} down, ${fleet.drained_count} drained; `

@@ -24,26 +24,4 @@ class ColdStartTest {
           .hasMessageContaining("no title id can be assigned");
     }
   }
-
-  @Test
-  @ExpectedFailure("K7")
-  void rollbackThatLostMoreIdsThanTheGapReusesNone() throws Exception {
-    try (var lost = new MockControlGroup(directory);
-        var rolledBack = new MockControlGroup(directory)) {
-      MockControlGroup.Node node = lost.addNode();
-      node.publishTitle("series", 1);
-      rolledBack.table.applyPage(lost.table.readAll(), true);
-      node.catalogue.registerTitles(
-          node.createGuard(),
-          IntStream.range(0, 2_100)
-              .mapToObj(index -> MockControlGroup.createRegistration("film " + index, 2))
-              .toList(),
-          null);
-      rolledBack.writeValue(TitleIdGaps.COLD_START_KEY, "");
-
-      int titleId = rolledBack.addNode().publishTitle("episode", 3).title().id();
-
-      assertThat(node.catalogue.findRecord(titleId)).isNull();
-    }
-  }
 }

@@ -72,7 +72,7 @@ class GuardedWriteTest {
   @Test
   void refusedRequestDoesNotSucceedWhenItIsRepeated() throws Exception {
     WriteGuard withdrawal = node.createGuard();
-    assertThat(node.catalogue.changeState(withdrawal, "film", WITHDRAWN)).isEmpty();
+    assertThat(node.catalogue.changeState(withdrawal, "film", WITHDRAWN)).isFalse();
     node.publishTitle("film", 1);
     CatalogueEntry current = node.publishTitle("film", 2);
     WriteGuard registration = node.createGuard();
@@ -92,7 +92,10 @@ class GuardedWriteTest {
     assertThat(node.catalogue.hasRecentUndo(0, Duration.ofMinutes(1))).isFalse();
     long skewedMs = Instant.now().plusSeconds(3_600).toEpochMilli();
 
-    node.returnRecord(new TitleRecord(entry, AVAILABLE, 0, skewedMs));
+    node.catalogue.runEdit(edit -> {
+      edit.putRecord(new TitleRecord(entry, AVAILABLE, 0, skewedMs), List.of("undo"));
+      return true;
+    });
 
     assertThat(node.catalogue.hasRecentUndo(0, Duration.ofMinutes(1))).isTrue();
     MockControlGroup.Node restarted = group.addNode();

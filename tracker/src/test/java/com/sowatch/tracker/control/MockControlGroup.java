@@ -1,5 +1,9 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.DivergenceSelection;
+import com.sowatch.admin.DivergedTitle;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
@@ -30,6 +34,7 @@ final class MockControlGroup implements AutoCloseable {
     final NodeRpc rpc = new NodeRpc(this);
     final ControlStore store;
     final Catalogue catalogue;
+    final Divergence divergence;
     volatile boolean isPartitioned;
     final AtomicInteger maxRequestBytes = new AtomicInteger();
     private final AtomicReference<Callable<?>> responseLoss = new AtomicReference<>();
@@ -37,6 +42,7 @@ final class MockControlGroup implements AutoCloseable {
     private Node() throws IOException {
       store = new ControlStore(directory.resolve(nodes.size() + ".gz"), rpc, () -> List.of(1));
       catalogue = new Catalogue(store);
+      divergence = new Divergence(store);
       store.start();
     }
 
@@ -66,8 +72,23 @@ final class MockControlGroup implements AutoCloseable {
       catalogue.changeState(createGuard(), name, state);
     }
 
-    void returnRecord(TitleRecord record) throws InterruptedException {
-      catalogue.runEdit(edit -> edit.mergeRecord(record));
+    /** Imports or discards the selected titles, in as many requests as that takes. */
+    List<DivergedTitle> resolveTitles(DivergenceSelection selection, boolean isImport)
+        throws InterruptedException {
+      List<DivergedTitle> titles = new ArrayList<>();
+      List<DivergedTitle> batch;
+      do {
+        batch = divergence.resolveTitles(createGuard(), selection, isImport);
+      } while (titles.addAll(batch));
+      return titles;
+    }
+
+    List<SignedTitleRecord> readSnapshot(DocumentSigner signer) throws InterruptedException {
+      store.confirmCopy();
+      CatalogueIndex index = store.getCatalogueIndex();
+      return index.listRecords().stream()
+          .map(record -> index.findStoredRecord(record.getId()).signRecord(signer))
+          .toList();
     }
 
     /** Returns the committed states of a name's titles, by id. */
@@ -119,6 +140,16 @@ final class MockControlGroup implements AutoCloseable {
   MockControlGroup(Path directory) throws IOException {
     this.directory = Files.createTempDirectory(directory, "group");
     writeValue(ControlPlane.LAYOUT_KEY, "{}");
+    writeValue(FeatureVersion.KEY, Integer.toString(FeatureVersion.CURRENT));
+  }
+
+  /** Starts from {@code copy}: in a new epoch after a restore, and in its own after a rollback. */
+  MockControlGroup(Path directory, ControlTable.Page copy, boolean isRestore) throws IOException {
+    this(directory);
+    table.applyPage(copy, true);
+    if (isRestore) {
+      forceRecovery();
+    }
   }
 
   static TitleRegistration createRegistration(String name, int digit) {

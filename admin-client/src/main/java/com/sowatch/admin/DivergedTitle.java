@@ -1,0 +1,18 @@
+package com.sowatch.admin;
+
+import java.util.List;
+
+/**
+ * A name with writes that followers have and the trackers lack.
+ *
+ * @param followerIds the first followers that reported them
+ * @param changes how each record differs from the trackers'
+ * @param conflicts why an import adopts only the withdrawals; empty if it adopts everything
+ * @param commands each repeats a write that an import leaves out or reverses
+ */
+public record DivergedTitle(
+    String name,
+    List<String> followerIds,
+    List<String> changes,
+    List<String> conflicts,
+    List<String> commands) {}

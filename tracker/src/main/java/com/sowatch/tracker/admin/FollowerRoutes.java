@@ -1,0 +1,162 @@
+package com.sowatch.tracker.admin;
+
+import static com.sowatch.tracker.admin.Routes.addJsonRoute;
+import static com.sowatch.tracker.admin.Routes.addWriteRoute;
+
+import com.sowatch.admin.CataloguePoll;
+import com.sowatch.admin.CatalogueStatus;
+import com.sowatch.admin.CatalogueUpdate;
+import com.sowatch.admin.DivergenceReport;
+import com.sowatch.admin.DivergenceSelection;
+import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.VersionTime;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
+import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.ControlStore;
+import com.sowatch.tracker.control.Divergence;
+import com.sowatch.tracker.control.VersionTimes;
+import com.sowatch.tracker.control.WriteGuard;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The catalogue's followers, which are servers and account services: their polls and reports, and
+ * the operator's decisions about writes that only they have.
+ */
+public final class FollowerRoutes {
+  /** Below the 30 s that a follower waits. */
+  private static final int REPORT_QUEUE_TIMEOUT_SECONDS = 20;
+
+  /** A follower that takes longer to send its batch may be paused, and loses its permit. */
+  private static final int REPORT_BODY_TIMEOUT_SECONDS = 10;
+
+  private static final int MAX_STATUS_NAME_COUNT = 10;
+
+  /** After a loss, all servers report at once. This bounds the batches in memory. */
+  private final Semaphore reportPermits = new Semaphore(16, true);
+
+  private final String clusterId;
+  private final ControlStore store;
+  private final Supplier<KeyRing> keyRing;
+  private final Catalogue catalogue;
+  private final Divergence divergence;
+  private final FollowerRegistry registry;
+
+  public FollowerRoutes(String clusterId, ControlStore store, Supplier<KeyRing> keyRing) {
+    this.clusterId = clusterId;
+    this.store = store;
+    this.keyRing = keyRing;
+    catalogue = new Catalogue(store);
+    divergence = new Divergence(store);
+    registry = new FollowerRegistry(store);
+  }
+
+  public void addRoutes(HttpService http) {
+    addJsonRoute(http, "POST", "/v1/catalogue/polls", Access.ACCOUNT, this::answerPoll);
+    addJsonRoute(
+        http, "POST", "/v1/catalogue/diverged-records", Access.ACCOUNT, this::recordReport);
+    addJsonRoute(
+        http,
+        "POST",
+        "/v1/catalogue/version-time",
+        Access.ACCOUNT,
+        call -> VersionTimes.mergeTime(store, call.readJson(VersionTime.class), createSigner()));
+    addJsonRoute(
+        http,
+        "POST",
+        "/v1/catalogue/reservations",
+        Access.ACCOUNT,
+        call -> catalogue.reserveIds(call.readJson(SignedTitleRecord.class), createSigner()));
+    addJsonRoute(
+        http, "GET", "/v1/catalogue/divergence", Access.OPERATOR, _ -> divergence.listTitles());
+    addResolutionRoute(http, "/v1/catalogue/import", true);
+    addResolutionRoute(http, "/v1/catalogue/discard", false);
+    Routes.addReadRoute(
+        http,
+        "/v1/catalogue/unconfirmed",
+        Access.OPERATOR,
+        store,
+        call -> {
+          call.checkQueryNames(List.of("name", "allow_stale"));
+          return registry.listUnconfirmed(call.getQueryParameter("name"));
+        });
+    addWriteRoute(http, "DELETE", "/v1/catalogue/followers/{id}", store, this::removeFollower);
+  }
+
+  /** Call from one thread, every {@link FollowerRegistry#SAVE_INTERVAL}. */
+  public void savePolls() throws InterruptedException {
+    registry.savePolls(Instant.now());
+  }
+
+  /** Reads the local copy. */
+  CatalogueStatus getStatus() {
+    Divergence.Summary summary = divergence.getSummary();
+    return new CatalogueStatus(
+        summary.names().size(),
+        summary.names().stream().limit(MAX_STATUS_NAME_COUNT).toList(),
+        summary.followerIds().stream().limit(MAX_STATUS_NAME_COUNT).toList(),
+        registry.listUnconfirmed(null));
+  }
+
+  private void addResolutionRoute(HttpService http, String path, boolean isImport) {
+    addWriteRoute(
+        http,
+        "POST",
+        path,
+        store,
+        (call, guard) ->
+            divergence.resolveTitles(guard, call.readJson(DivergenceSelection.class), isImport));
+  }
+
+  private CatalogueUpdate answerPoll(HttpCall call) throws IOException, InterruptedException {
+    CataloguePoll poll = call.readJson(CataloguePoll.class);
+    CatalogueUpdate update =
+        catalogue.readUpdate(
+            poll, createSigner(), clusterId, keyRing.get().deriveAccessKeys().issueSamplePass());
+    registry.recordPoll(poll);
+    return update;
+  }
+
+  private List<Integer> recordReport(HttpCall call) throws IOException, InterruptedException {
+    if (!reportPermits.tryAcquire(REPORT_QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      throw new HttpError(503, "too many followers are reporting records");
+    }
+    var permitEnd = new CompletableFuture<Boolean>();
+    var _ = permitEnd.thenRun(reportPermits::release);
+    var bodyTimeout =
+        CompletableFuture.runAsync(
+            () -> permitEnd.complete(true),
+            CompletableFuture.delayedExecutor(REPORT_BODY_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    try {
+      DivergenceReport report = call.readJson(DivergenceReport.class);
+      bodyTimeout.cancel(false);
+      return divergence.recordReport(report, createSigner());
+    } finally {
+      permitEnd.complete(true);
+    }
+  }
+
+  private boolean removeFollower(HttpCall call, WriteGuard guard)
+      throws HttpError, InterruptedException {
+    String followerId = call.getPathParameter("id");
+    if (!registry.removeFollower(guard, followerId)) {
+      throw new HttpError(
+          404, "no follower has the id \"" + followerId + "\"; see `sowatch status`");
+    }
+    return true;
+  }
+
+  private DocumentSigner createSigner() {
+    return new DocumentSigner(keyRing.get(), "catalogue");
+  }
+}

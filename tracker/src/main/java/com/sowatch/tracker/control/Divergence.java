@@ -1,0 +1,215 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.admin.DivergedTitle;
+import com.sowatch.admin.DivergenceReport;
+import com.sowatch.admin.DivergenceSelection;
+import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.admin.TitleRegistration;
+import com.sowatch.http.HttpError;
+import com.sowatch.protocol.Json;
+import com.sowatch.protocol.auth.DocumentSigner;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The writes that followers have and the catalogue lacks, as after a restore or a rollback. They
+ * are stored beside the catalogue, and enter it only when the operator imports them. Thread-safe.
+ */
+public final class Divergence {
+  private static final Logger LOG = LoggerFactory.getLogger(Divergence.class);
+  private static final String SUBJECT = "divergence";
+
+  /** The answer to the latest import or discard, for a repetition of its request. */
+  private static final String RESOLUTION_KEY = "titles/resolution";
+
+  /** By id, marks a lost title that release dc6fd203 renumbered, since its id had been reused. */
+  static final String RENUMBERED_PREFIX = "titles/original-id/";
+
+  private final Catalogue catalogue;
+  private final CatalogueIndex index;
+  private final ReentrantLock reportLock = new ReentrantLock(true);
+
+  /** The number of pending records, and the names and followers that they belong to. */
+  public record Summary(int recordCount, List<String> names, List<String> followerIds) {}
+
+  public Divergence(ControlStore store) {
+    catalogue = new Catalogue(store);
+    index = store.getCatalogueIndex();
+  }
+
+  /** Reads the local copy. */
+  public Summary getSummary() {
+    List<DivergedRecord> pending = index.listPendingRecords();
+    return new Summary(
+        pending.size(),
+        pending.stream().map(DivergedRecord::getName).distinct().toList(),
+        pending.stream().flatMap(each -> each.followerIds().stream()).distinct().sorted().toList());
+  }
+
+  /** Stores the records that are new here, and returns the index of each that is pending. */
+  public List<Integer> recordReport(DivergenceReport report, DocumentSigner signer)
+      throws InterruptedException {
+    List<DivergedRecord> records =
+        report.records().stream()
+            .map(each -> DivergedRecord.fromReport(each, StoredRecord.isAuthentic(each, signer)))
+            .toList();
+    // All followers report at once, and other writes must wait for at most one of them.
+    reportLock.lockInterruptibly();
+    try {
+      boolean wasDiverged = !index.listPendingRecords().isEmpty();
+      List<Integer> pendingIndexes =
+          catalogue.runEdit(edit -> {
+            List<Integer> indexes = new ArrayList<>();
+            for (int i = 0; i < records.size(); i++) {
+              if (storeRecord(edit, records.get(i), report)) {
+                indexes.add(i);
+              }
+            }
+            return indexes;
+          });
+      if (!wasDiverged && !pendingIndexes.isEmpty()) {
+        LOG.warn(
+            "the catalogue has diverged: {} has writes that the trackers lack; see `sowatch"
+                + " catalogue diff`",
+            report.followerId());
+      }
+      return pendingIndexes;
+    } finally {
+      reportLock.unlock();
+    }
+  }
+
+  /** Returns what an import would do, by name. */
+  public List<DivergedTitle> listTitles() throws InterruptedException {
+    return catalogue.runEdit(edit ->
+        groupByName(_ -> true).stream()
+            .map(records -> new ImportPlan(edit, records).describeTitle(true))
+            .toList());
+  }
+
+  /**
+   * Imports or discards the selected names, up to about {@link SignedTitleRecord#MAX_BATCH_SIZE}
+   * records, and returns those names.
+   */
+  public List<DivergedTitle> resolveTitles(
+      WriteGuard guard, DivergenceSelection selection, boolean isImport)
+      throws InterruptedException {
+    List<DivergedTitle> titles =
+        catalogue.runEdit(edit ->
+            edit.getDraft().claimSubject(guard, SUBJECT)
+                ? resolveTitles(edit, guard, selection, isImport)
+                : readResolution(edit, guard));
+    titles.forEach(title -> LOG.info("{} {}", isImport ? "imported" : "discarded", title));
+    return titles;
+  }
+
+  private List<DivergedTitle> resolveTitles(
+      CatalogueEdit edit, WriteGuard guard, DivergenceSelection selection, boolean isImport) {
+    ControlStore.Draft draft = edit.getDraft();
+    List<DivergedTitle> titles = new ArrayList<>();
+    int recordCount = 0;
+    for (List<DivergedRecord> records : groupByName(each -> isSelected(each, selection, isImport))) {
+      for (DivergedRecord record : records) {
+        // A late request must not decide about a later report.
+        guard.checkData(draft, "the divergence", draft.getEntry(record.formatKey()).revision());
+      }
+      edit.claimName(guard, records.getFirst().getName());
+      var plan = new ImportPlan(edit, records);
+      titles.add(plan.describeTitle(isImport));
+      if (isImport) {
+        plan.importRecords();
+      } else {
+        plan.discardRecords();
+      }
+      recordCount += records.size();
+      if (recordCount >= SignedTitleRecord.MAX_BATCH_SIZE) {
+        break;
+      }
+    }
+    edit.writeValue(CatalogueIndex.RESOLUTION_ID_KEY, guard.getRequestId());
+    edit.writeValue(RESOLUTION_KEY, Json.toText(titles));
+    return titles;
+  }
+
+  private static List<DivergedTitle> readResolution(CatalogueEdit edit, WriteGuard guard) {
+    if (!guard.getRequestId().equals(edit.readValue(CatalogueIndex.RESOLUTION_ID_KEY))) {
+      throw new UncheckedIOException(
+          new HttpError(
+              409,
+              "this request has taken effect, and another has followed it; its result is in the"
+                  + " trackers' logs"));
+    }
+    return List.of(
+        Json.MAPPER.readValue(
+            Objects.requireNonNull(edit.readValue(RESOLUTION_KEY)), DivergedTitle[].class));
+  }
+
+  /** A discard for one follower spares what another has reported too. */
+  private static boolean isSelected(
+      DivergedRecord record, DivergenceSelection selection, boolean isImport) {
+    String followerId = selection.followerId();
+    return (selection.names().isEmpty() || selection.names().contains(record.getName()))
+        && (followerId == null
+            || (record.followerIds().contains(followerId)
+                && (isImport || record.followerIds().size() == 1)));
+  }
+
+  private Collection<List<DivergedRecord>> groupByName(Predicate<DivergedRecord> filter) {
+    return index.listPendingRecords().stream()
+        .filter(filter)
+        .collect(Collectors.groupingBy(DivergedRecord::getName, TreeMap::new, Collectors.toList()))
+        .values();
+  }
+
+  /** Returns whether {@code reported} is pending. */
+  private boolean storeRecord(
+      CatalogueEdit edit, DivergedRecord reported, DivergenceReport report) {
+    String name = reported.getName();
+    List<DivergedRecord> known = index.listDivergedRecords(name);
+    String key = reported.formatKey();
+    DivergedRecord stored =
+        known.stream().filter(each -> each.formatKey().equals(key)).findAny().orElse(null);
+    if (stored == null
+        ? isInCatalogue(edit, reported.signed())
+            || known.stream().anyMatch(each -> !each.isPending() && each.covers(reported))
+        : !stored.isPending()) {
+      return false;
+    }
+    DivergedRecord updated =
+        Objects.requireNonNullElse(stored, reported).withFollower(report.followerId());
+    if (updated.withdrawalSequence() == 0
+        && (report.withdrawnNames().contains(name)
+            || known.stream().anyMatch(each -> each.isPending() && each.withdrawalSequence() > 0))) {
+      updated = updated.withWithdrawal(edit.getSequence());
+    }
+    if (!updated.equals(stored)) {
+      edit.putDivergedRecord(updated);
+      if (updated.isAuthentic()) {
+        edit.reserveLostIds(updated.signed().record().getId());
+      }
+    }
+    return true;
+  }
+
+  /** A follower may have missed a renumbering, and have the title under its former id. */
+  private static boolean isInCatalogue(CatalogueEdit edit, SignedTitleRecord signed) {
+    TitleRecord record = signed.record();
+    return edit.listSuccession(record.entry().name()).stream()
+        .anyMatch(own ->
+            own.getId() == record.getId() || !signed.writeIds().isEmpty()
+                ? own.toUnsigned().includes(signed)
+                : edit.readValue(RENUMBERED_PREFIX + own.getId()) != null
+ && record.hasEqualContent(own.record())
+                    && !record.isNewerThan(own.record()));
+  }
+}

@@ -1,0 +1,195 @@
+package com.sowatch.tracker.control;
+
+import static com.sowatch.admin.TitleRecord.State.DELETED;
+import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
+
+import com.sowatch.admin.DivergedTitle;
+import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The decision about one name's diverged records. They are adopted whole if only their history has
+ * written to the name since it forked. Otherwise the trackers' records stay, with the withdrawals of
+ * both histories.
+ */
+final class ImportPlan {
+  private final CatalogueEdit edit;
+  private final String name;
+  private final List<DivergedRecord> pending;
+
+  /** The pending records that neither the catalogue nor another of them includes. */
+  private final List<DivergedRecord> latest = new ArrayList<>();
+
+  private final @Nullable String conflict;
+
+  ImportPlan(CatalogueEdit edit, List<DivergedRecord> pending) {
+    this.edit = edit;
+    this.pending = pending;
+    name = pending.getFirst().getName();
+    for (DivergedRecord record : pending) {
+      StoredRecord own = findOwnRecord(record.signed().record());
+      if ((own == null || !own.toUnsigned().includes(record.signed()))
+          && latest.stream().noneMatch(other -> other.covers(record))) {
+        latest.removeIf(record::covers);
+        latest.add(record);
+      }
+    }
+    latest.sort(Comparator.comparing(each -> each.signed().record(), CatalogueEdit.SUCCESSION));
+    conflict = findConflict();
+  }
+
+  /** Describes the records, and with {@code isImport} what an import leaves to the operator. */
+  DivergedTitle describeTitle(boolean isImport) {
+    boolean hasConflict = isImport && conflict != null;
+    List<TitleRecord> records = latest.stream().map(DivergedRecord::getEffectiveRecord).toList();
+    return new DivergedTitle(
+        name,
+        pending.stream().flatMap(each -> each.followerIds().stream()).distinct().sorted().toList(),
+        records.stream()
+            .map(record -> {
+              StoredRecord own = findOwnRecord(record);
+              return ConflictAdvice.describeChange(record, own == null ? null : own.record());
+            })
+            .toList(),
+        hasConflict ? List.of(Objects.requireNonNull(conflict)) : List.of(),
+        hasConflict
+            ? ConflictAdvice.listCommands(records, edit.findCurrentRecord(name), withdrawsName())
+            : List.of());
+  }
+
+  void importRecords() {
+    if (conflict == null) {
+      latest.forEach(record -> adoptRecord(record.signed()));
+      pending.forEach(edit::removeDivergedRecord);
+      if (pending.stream().anyMatch(record -> record.withdrawalSequence() > 0)) {
+        edit.changeState(name, WITHDRAWN);
+      }
+      return;
+    }
+    if (withdrawsName()) {
+      edit.changeState(name, WITHDRAWN);
+    }
+    for (DivergedRecord record : latest) {
+      StoredRecord own = findOwnRecord(record.signed().record());
+      if (own != null && own.record().isAvailable() && isStopped(record.getEffectiveRecord())) {
+        edit.changeState(own.record(), WITHDRAWN);
+      }
+    }
+    discardRecords();
+  }
+
+  void discardRecords() {
+    for (DivergedRecord record : pending) {
+      edit.putDivergedRecord(record.toRejected());
+      // Caches order states by version, and may have the discarded one.
+      StoredRecord own = findOwnRecord(record.signed().record());
+      long version = record.signed().record().version();
+      if (own != null && record.isAuthentic() && own.record().version() <= version) {
+        edit.putRecord(own.record().withVersion(version + 1), own.writeIds());
+      }
+    }
+  }
+
+  private void adoptRecord(SignedTitleRecord signed) {
+    TitleRecord record = signed.record();
+    StoredRecord own = findOwnRecord(record);
+    if (own != null && own.record().version() >= record.version()) {
+      record = record.withVersion(own.record().version() + 1);
+    }
+    edit.putRecord(record, signed.writeIds());
+    if (own == null && record.isCurrent() && edit.listSuccession(name).size() > 1) {
+      edit.markServed(record.getId()); // It may have been, and a name never goes back.
+    }
+  }
+
+  private @Nullable String findConflict() {
+    Map<Integer, TitleRecord> adopted = new HashMap<>();
+    for (DivergedRecord diverged : latest) {
+      TitleRecord record = diverged.signed().record();
+      StoredRecord own = edit.findRecord(record.getId());
+      if (!diverged.isAuthentic()) {
+        return "no key of the key ring has signed the record of id " + record.getId();
+      }
+      if (own != null && !own.record().entry().equals(record.entry())) {
+        return "the trackers have given id %d to \"%s\""
+            .formatted(record.getId(), own.record().entry().name());
+      }
+      if (adopted.put(record.getId(), record) != null) {
+        return "followers have different writes to id " + record.getId();
+      }
+      if (own == null && isStopped(record) && hasOtherCurrentId(record)) {
+        return "the trackers have the content of id %d under another id".formatted(record.getId());
+      }
+      if (own != null && !isSuccessor(diverged.signed(), own)) {
+        return "both histories have written to id " + record.getId();
+      }
+    }
+    return followsLastTitle(adopted) && hasValidSuccession(adopted)
+        ? null
+        : "more than one history has written to this name";
+  }
+
+  private boolean hasOtherCurrentId(TitleRecord record) {
+    TitleRecord current = edit.findCurrentRecord(name);
+    return current != null
+        && current.hasEqualContent(record)
+        && latest.stream().noneMatch(each -> each.signed().record().entry().equals(current.entry()));
+  }
+
+  /** Without write ids only the clocks order two records, which must not end a withdrawal. */
+  private static boolean isSuccessor(SignedTitleRecord signed, StoredRecord own) {
+    return own.writeIds().isEmpty()
+        ? signed.record().isNewerThan(own.record())
+            && (own.record().isAvailable() || !signed.record().isAvailable())
+        : signed.descendsFrom(own.toUnsigned());
+  }
+
+  /** Each of an operator's writes changes the name's last title, so new titles must know that. */
+  private boolean followsLastTitle(Map<Integer, TitleRecord> adopted) {
+    List<StoredRecord> titles = edit.listSuccession(name);
+    if (titles.isEmpty() || adopted.keySet().stream().allMatch(id -> edit.findRecord(id) != null)) {
+      return true;
+    }
+    List<String> writeIds = titles.getLast().writeIds();
+    return writeIds.isEmpty()
+        || latest.stream().anyMatch(each -> each.signed().writeIds().contains(writeIds.getLast()));
+  }
+
+  /** A name has one current title, or only deleted ones. */
+  private boolean hasValidSuccession(Map<Integer, TitleRecord> adopted) {
+    Map<Integer, TitleRecord> records = new HashMap<>(adopted);
+    edit.listSuccession(name).forEach(own -> records.putIfAbsent(own.getId(), own.record()));
+    return records.values().stream().filter(TitleRecord::isCurrent).count() == 1
+        || records.values().stream().allMatch(record -> record.state() == DELETED);
+  }
+
+  /** A deletion stops only the content that it named, since it frees the name. */
+  private boolean withdrawsName() {
+    TitleRecord current = edit.findCurrentRecord(name);
+    return current != null
+        && current.isAvailable()
+        && latest.stream()
+            .map(DivergedRecord::getEffectiveRecord)
+            .anyMatch(record ->
+                (record.isCurrent() && record.state() == WITHDRAWN)
+                    || (isStopped(record) && record.hasEqualContent(current)));
+  }
+
+  /** The expiry of a replaced title is no operator's decision. */
+  private static boolean isStopped(TitleRecord record) {
+    return record.state() == WITHDRAWN
+        || (record.state() == DELETED && record.deletionEpochSecond() == 0);
+  }
+
+  private @Nullable StoredRecord findOwnRecord(TitleRecord record) {
+    StoredRecord own = edit.findRecord(record.getId());
+    return own != null && own.record().entry().equals(record.entry()) ? own : null;
+  }
+}

@@ -1,0 +1,138 @@
+package com.sowatch.tracker.control;
+
+import static com.sowatch.admin.TitleRecord.State.AVAILABLE;
+import static com.sowatch.admin.TitleRecord.State.DELETED;
+import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.admin.DivergedTitle;
+import com.sowatch.admin.DivergenceSelection;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.core.ShardPolicy;
+import com.sowatch.protocol.Json;
+import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.auth.KeyRing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tables and followers' records of earlier releases, which have no write ids. */
+class CatalogueMigrationTest {
+  @TempDir Path directory;
+  private final DocumentSigner signer = new DocumentSigner(KeyRing.generate(), "catalogue");
+  private final ModelFollower server = new ModelFollower("server-1", signer);
+  private MockControlGroup group;
+  private MockControlGroup.Node node;
+
+  @BeforeEach
+  void startGroup() throws IOException {
+    group = new MockControlGroup(directory);
+    node = group.addNode();
+  }
+
+  @AfterEach
+  void stopGroup() throws IOException {
+    group.close();
+  }
+
+  @Test
+  void withdrawalsInThePolicyBindBeforeAndAfterTheMigration() throws Exception {
+    writeRecord(createRecord("film", 0, AVAILABLE, 0));
+    writeRecord(createRecord("undone", 1, AVAILABLE, 500));
+    assertThat(node.readStates("film")).containsExactly(AVAILABLE);
+    ShardPolicy policy = ShardPolicy.DEFAULT.withCopyBudgetPercent(7);
+    group.writeValue(ControlPlane.POLICY_KEY, Json.toText(policy.withWithdrawnTitleIds(Set.of(0, 1))));
+    group.writeValue("titles/publication/0", "{}");
+    assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
+    List<TitleRecord> records = node.catalogue.listRecords();
+
+    node.store.getFeatureVersion().completeUpgrade();
+
+    assertThat(node.catalogue.listRecords()).isEqualTo(records);
+    assertThat(node.catalogue.getUnavailableIds()).containsExactly(0);
+    assertThat(Json.MAPPER.readValue(node.store.getValue("policy"), ShardPolicy.class))
+        .isEqualTo(policy);
+    assertThat(node.store.getValues("titles/publication/")).isEmpty();
+  }
+
+  @Test
+  void followerThatIsBehindOrMissedARenumberingHasNotDiverged() throws Exception {
+    writeRecord(createRecord("film", 0, WITHDRAWN, 500));
+    writeRecord(createRecord("series", 1, AVAILABLE, 0));
+    writeRecord(createRecord("renumbered", 70_000, AVAILABLE, 0));
+    group.writeValue(Divergence.RENUMBERED_PREFIX + 70_000, "1");
+    addFollowerRecord(createRecord("film", 0, AVAILABLE, 0));
+    addFollowerRecord(createRecord("series", 1, AVAILABLE, 0));
+    addFollowerRecord(createRecord("renumbered", 1, AVAILABLE, 0));
+    node.changeState("series", WITHDRAWN);
+
+    server.pollNode(node);
+
+    assertThat(server.divergedRecords).isEmpty();
+  }
+
+  @Test
+  void newerRecordsOfAFollowerAreImportedExceptAnUndo() throws Exception {
+    writeRecord(createRecord("film", 0, AVAILABLE, 0));
+    writeRecord(createRecord("undone", 1, WITHDRAWN, 500));
+    addFollowerRecord(createRecord("film", 0, WITHDRAWN, 600));
+    addFollowerRecord(createRecord("undone", 1, AVAILABLE, 600));
+    addFollowerRecord(createRecord("new", 2, AVAILABLE, 0));
+    server.pollNode(node);
+
+    assertThat(node.resolveTitles(DivergenceSelection.ALL, true))
+        .flatExtracting(DivergedTitle::commands)
+        .containsExactly("sowatch policy withdraw-title --undo undone");
+    assertThat(node.catalogue.listRecords())
+        .extracting(TitleRecord::state)
+        .containsExactly(WITHDRAWN, AVAILABLE, WITHDRAWN);
+  }
+
+  @Test
+  void untimedPublicationIsNotWithdrawnByAnOlderDeletionOfItsName() throws Exception {
+    writeRecord(createRecord("film", 0, DELETED, 500));
+    addFollowerRecord(createRecord("film", 1, AVAILABLE, 0));
+    server.pollNode(node);
+    assertThat(node.readStates("film")).containsExactly(DELETED);
+
+    node.resolveTitles(DivergenceSelection.ALL, true);
+
+    assertThat(node.readStates("film")).containsExactly(DELETED, AVAILABLE);
+  }
+
+  @Test
+  void deletionOfARenumberedTitleIsReportedAgainstItsFirstId() throws Exception {
+    writeRecord(createRecord("film", 0, AVAILABLE, 0));
+    addFollowerRecord(createRecord("film", 70_000, DELETED, 500));
+    server.pollNode(node);
+
+    assertThat(node.resolveTitles(DivergenceSelection.ALL, true).getFirst().commands())
+        .contains("sowatch title delete film");
+    assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
+  }
+
+  private static TitleRecord createRecord(
+      String name, int titleId, TitleRecord.State state, long version) {
+    return new TitleRecord(
+        MockControlGroup.createRegistration(name, 1).createEntry(titleId), state, 0, version);
+  }
+
+  private void writeRecord(TitleRecord record) {
+    if (record.isCurrent()) {
+      group.writeValue(
+          CatalogueIndex.ENTRY_PREFIX + record.entry().name(), Json.toText(record.entry()));
+    }
+    if (record.version() > 0) {
+      group.writeValue(CatalogueIndex.RECORD_PREFIX + record.getId(), Json.toText(record));
+    }
+  }
+
+  private void addFollowerRecord(TitleRecord record) {
+    server.divergedRecords.add(new StoredRecord(record, List.of(), 0).signRecord(signer));
+  }
+}
