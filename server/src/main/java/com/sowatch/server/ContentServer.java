@@ -114,7 +114,7 @@ public final class ContentServer implements AutoCloseable {
     discovery = resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
     long serverId = credential.readValue().token().peerId();
     Path catalogueFile = CatalogueFile.resolvePath(config.contentDirectory(), serverId);
-    catalogue = resources.push(new CatalogueFollower(admin, catalogueFile));
+    catalogue = resources.push(new CatalogueFollower(admin, "server-" + serverId, catalogueFile));
     catalogue.startPolling(FIRST_POLL_TIMEOUT);
     admission.setStatusReader(this::readStatus);
     content = new ContentDirectory(config.contentDirectory(), verifier, this::findDigest);
@@ -125,6 +125,7 @@ public final class ContentServer implements AutoCloseable {
     withdrawalFallback =
         new WithdrawalFallback(
             catalogue,
+            this::findRecord,
             admin,
             accessKeys::readValue,
             (Files.isWritable(stateDirectory) ? stateDirectory : config.contentDirectory())
@@ -159,6 +160,7 @@ public final class ContentServer implements AutoCloseable {
         config,
         content,
         report,
+        catalogue,
         admission,
         session,
         credential::readValue,
@@ -248,7 +250,7 @@ public final class ContentServer implements AutoCloseable {
   }
 
   private @Nullable String findDigest(int titleId) {
-    TitleRecord record = catalogue.findRecord(titleId);
+    TitleRecord record = findRecord(titleId);
     return record == null ? null : record.entry().manifestDigest();
   }
 
@@ -262,6 +264,14 @@ public final class ContentServer implements AutoCloseable {
     return routes == null && joinFailure != null
         ? "not registered at %s by this host's clock: %s".formatted(Instant.now(), joinFailure)
         : "the server is draining, or not registered with every shard";
+  }
+
+  /** If diverged histories have different titles under the id, the file selects one. */
+  private @Nullable TitleRecord findRecord(int titleId) {
+    ContentDirectory.FileVersion file = content.findVersion(titleId);
+    return catalogue
+        .getEffectiveRecords()
+        .findFileRecord(titleId, file == null ? null : file.digest());
   }
 
   /** Returns why this server needs an operator, or null. An outage of all trackers is no reason. */

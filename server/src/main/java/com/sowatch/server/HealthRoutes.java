@@ -5,6 +5,7 @@ import com.sowatch.http.Access;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.auth.Credential;
+import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.http.UploadStatistics;
@@ -28,6 +29,7 @@ final class HealthRoutes {
       ServerConfig config,
       ContentDirectory content,
       TitleReport report,
+      CatalogueFollower catalogue,
       UploadAdmission admission,
       TrackerSession session,
       Supplier<Credential> credential,
@@ -52,8 +54,8 @@ final class HealthRoutes {
         () -> credential.get().token().getExpiry().getEpochSecond());
     routes.metrics.addClockOffset(clock);
     routes.addUploadCounters(admission);
-    service.addRoute(
-        "GET", "/healthz", Access.PUBLIC, call -> call.sendJson(Map.of("status", "live")));
+    FollowerHealth.addGauge(routes.metrics, catalogue);
+    FollowerHealth.addRoute(service, catalogue);
     service.addRoute(
         "GET",
         "/readyz",

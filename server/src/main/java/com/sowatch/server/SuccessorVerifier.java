@@ -50,6 +50,9 @@ final class SuccessorVerifier {
 
   /** Runs one round. Trackers keep a confirmation only briefly, so each round repeats it. */
   void confirmSuccessors() throws IOException {
+    if (catalogue.isDiverged()) {
+      return; // A confirmation leads to a deletion.
+    }
     long deadlineNs = System.nanoTime() + MAX_ROUND_DURATION.toNanos();
     List<CatalogueEntry> confirmed = new ArrayList<>();
     blockedThreads.values().removeIf(thread -> !thread.isAlive());

@@ -32,7 +32,8 @@ final class TitleReport {
     Set<CatalogueEntry> successors = findSuccessors(catalogue);
     var titleIds = new BitSet();
     for (int titleId : intactIds.stream().toArray()) {
-      TitleRecord record = catalogue.findRecord(titleId);
+      // Trackers list this server for their own title of that id, whatever has diverged.
+      TitleRecord record = catalogue.getEffectiveRecords().findRecord(titleId);
       ContentDirectory.FileVersion file = content.findVersion(titleId);
       if (record != null && file != null && record.entry().manifestDigest().equals(file.digest())) {
         // A replaced title is deleted only while a successor is reported, even a withdrawn one.
@@ -55,7 +56,7 @@ final class TitleReport {
   static Set<CatalogueEntry> findSuccessors(CatalogueFollower catalogue) {
     long nowSecond = Instant.now().getEpochSecond();
     List<TitleRecord> records =
-        catalogue.listRecords().stream()
+        catalogue.getCopy().getFollowedRecords().stream()
             .filter(record -> record.state() != TitleRecord.State.DELETED)
             .toList();
     Map<String, Integer> expiredIds =

@@ -26,9 +26,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Learns of withdrawals while a server cannot poll the catalogue. If its credential is rejected, it
@@ -63,6 +65,7 @@ final class WithdrawalFallback implements AutoCloseable {
       Map<Integer, List<Endpoint>> trackersByShardId) {}
 
   private final CatalogueFollower catalogue;
+  private final IntFunction<@Nullable TitleRecord> records;
   private final AdminClient admin;
   private final Supplier<AccessKeys> accessKeys;
   private final Set<Integer> unavailableIds = ConcurrentHashMap.newKeySet();
@@ -79,9 +82,15 @@ final class WithdrawalFallback implements AutoCloseable {
   private Content storedContent;
   private long stepCount;
 
+  /** {@code records} gives the effective record of the title that this server has under an id. */
   WithdrawalFallback(
-      CatalogueFollower catalogue, AdminClient admin, Supplier<AccessKeys> accessKeys, Path path) {
+      CatalogueFollower catalogue,
+      IntFunction<@Nullable TitleRecord> records,
+      AdminClient admin,
+      Supplier<AccessKeys> accessKeys,
+      Path path) {
     this.catalogue = catalogue;
+    this.records = records;
     this.admin = admin;
     this.accessKeys = accessKeys;
     file = new StoredCopy<>(path, "sowatch-withdrawals/2", Content.class);
@@ -90,7 +99,7 @@ final class WithdrawalFallback implements AutoCloseable {
     unavailableIds.addAll(storedContent.unavailableIds);
     storedContent.states.forEach(state -> statesById.put(state.titleId(), state));
     trackersByShardId.putAll(storedContent.trackersByShardId);
-    latestQuery = new TitleStateQuery(LATEST_QUERY_ID, catalogue.getRevision(), 0);
+    latestQuery = new TitleStateQuery(LATEST_QUERY_ID, catalogue.getCopy().getSequence(), 0);
   }
 
   /** Returns whether a requested title is known to be withdrawn or deleted. */
@@ -99,12 +108,17 @@ final class WithdrawalFallback implements AutoCloseable {
   }
 
   TitleStatus readStatus(int titleId) {
-    TitleRecord record = catalogue.findRecord(titleId);
+    TitleRecord record = records.apply(titleId);
     TitleState state = statesById.get(titleId);
     boolean isAvailable;
     OptionalLong version = OptionalLong.empty();
     if (unavailableIds.contains(titleId)) {
       isAvailable = false;
+    } else if (record != null && catalogue.getEffectiveRecords().isDiverged(record.entry())) {
+      // Versions do not order two histories, so only the operator's decision ends a refusal.
+      isAvailable =
+          record.isAvailable()
+              && (state == null || state.isAvailable() || !isNewerThanRecord(state));
     } else if (state != null && isNewerThanRecord(state)) {
       isAvailable = state.isAvailable();
       version = OptionalLong.of(state.version());
@@ -174,7 +188,7 @@ final class WithdrawalFallback implements AutoCloseable {
       unavailableIds.clear();
       statesById.clear();
       undoneRecords = Set.of();
-      latestQuery = new TitleStateQuery(LATEST_QUERY_ID, catalogue.getRevision(), 0);
+      latestQuery = new TitleStateQuery(LATEST_QUERY_ID, catalogue.getCopy().getSequence(), 0);
       currentAnswerMs = MonotonicClock.readMs();
     } else {
       List<Endpoint> trackers = trackersByShardId.values().stream().flatMap(List::stream).toList();
@@ -216,14 +230,14 @@ final class WithdrawalFallback implements AutoCloseable {
   }
 
   private boolean isNewerThanRecord(TitleState state) {
-    TitleRecord record = catalogue.findRecord(state.titleId());
+    TitleRecord record = catalogue.getCopy().findFollowedRecord(state.titleId());
     return record == null
         || (record.state() != TitleRecord.State.DELETED && state.version() > record.version());
   }
 
   private void fetchUnavailableIds() throws IOException {
     List<TitleRecord> withdrawn =
-        catalogue.listRecords().stream()
+        catalogue.getCopy().getFollowedRecords().stream()
             .filter(record -> record.state() == TitleRecord.State.WITHDRAWN)
             .sorted(Comparator.comparingLong(TitleRecord::version).reversed())
             .limit(MAX_KNOWN_RECORD_COUNT)

@@ -79,7 +79,7 @@ class HungFileTest {
     byte[] piece = new byte[5];
     Manifest manifest = Manifest.fromHashes(5, 5, Manifest.hashBytes(ByteBuffer.wrap(piece)));
     try (var tracker = new MockTracker();
-        var catalogue = new CatalogueFollower(tracker.client, null)) {
+        var catalogue = new CatalogueFollower(tracker.client, "follower", null)) {
       for (int titleId : List.of(0, 2)) {
         tracker.addTitle(titleId, "film-" + titleId);
         tracker.changeTitle(titleId, TitleRecord.State.AVAILABLE, 1);
@@ -109,7 +109,7 @@ class HungFileTest {
   @Test
   void hungDeletionDelaysNoOther(@TempDir Path directory) throws Exception {
     try (var tracker = new MockTracker();
-        var catalogue = new CatalogueFollower(tracker.client, null);
+        var catalogue = new CatalogueFollower(tracker.client, "follower", null);
         var _ = createPipe(directory.resolve("0.partial-lock"))) {
       for (int titleId : List.of(0, 1)) {
         tracker.addTitle(titleId, "film-" + titleId);

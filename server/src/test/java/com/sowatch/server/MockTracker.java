@@ -2,12 +2,15 @@ package com.sowatch.server;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
-import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.CataloguePoll;
+import com.sowatch.admin.CataloguePosition;
+import com.sowatch.admin.CatalogueUpdate;
+import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.SignedTitleRecord;
-import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.admin.VersionTime;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
@@ -22,37 +25,47 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /** The catalogue and location routes of a tracker, with state that a test changes. */
 public final class MockTracker implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   public final NavigableMap<Integer, TitleRecord> records = new ConcurrentSkipListMap<>();
-  public final List<TitleRecord> returnedRecords = new CopyOnWriteArrayList<>();
+
+  /** The reported records that await a decision. */
+  public final Set<SignedTitleRecord> pendingRecords = ConcurrentHashMap.newKeySet();
+
+  public final Set<String> withdrawnNames = ConcurrentHashMap.newKeySet();
+  public final List<CataloguePoll> polls = new CopyOnWriteArrayList<>();
   public final List<CatalogueEntry> confirmedEntries = new CopyOnWriteArrayList<>();
   public final List<Integer> unreportedIds = new CopyOnWriteArrayList<>();
   public final AdminSettings settings;
   public final AdminClient client;
   public volatile String clusterId = "production";
   public volatile int keyId = 1;
-  public volatile long epoch;
-
-  /** By default. While it is null, the tracker is of a release without histories. */
-  public volatile Long publicationMs;
-
-  public final List<Long> returnedPublicationsMs = new CopyOnWriteArrayList<>();
   public volatile boolean isCurrent = true;
   public volatile boolean isDown;
-  public final Map<Integer, TitleHistory> historiesById = new ConcurrentSkipListMap<>();
   public volatile Integer servedId;
   public volatile int serverId = 1;
   public volatile int serverPort = 1;
-  public volatile Runnable returnListener = () -> {};
+  public volatile Runnable reportListener = () -> {};
+
+  private final Map<TitleRecord, List<String>> writeIds = new ConcurrentHashMap<>();
+  private final Set<TitleRecord> resolvedRecords = ConcurrentHashMap.newKeySet();
+
+  /** The records at each position of the current history. */
+  private final SequencedMap<CataloguePosition, List<TitleRecord>> history = new LinkedHashMap<>();
 
   private final HttpService http;
 
@@ -60,8 +73,8 @@ public final class MockTracker implements AutoCloseable {
     http =
         new HttpService(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, _ -> null);
-    addRoute("GET", "/v1/catalogue/changes", this::sendChanges);
-    addRoute("POST", "/v1/catalogue/records", this::mergeRecords);
+    addRoute("POST", "/v1/catalogue/polls", this::sendUpdate);
+    addRoute("POST", "/v1/catalogue/diverged-records", this::recordReport);
     addRoute("GET", "/v1/titles/{name}/location", this::sendLocation);
     addRoute(
         "POST",
@@ -86,9 +99,38 @@ public final class MockTracker implements AutoCloseable {
   }
 
   public void changeTitle(int titleId, TitleRecord.State state, long deletionEpochSecond) {
-    records.compute(
-        titleId,
-        (_, old) -> new TitleRecord(old.entry(), state, deletionEpochSecond, old.version() + 1));
+    TitleRecord old = records.get(titleId);
+    var changed = new TitleRecord(old.entry(), state, deletionEpochSecond, old.version() + 1);
+    writeIds.put(
+        changed,
+        Stream.concat(signRecord(old).writeIds().stream(), Stream.of("" + changed.hashCode()))
+            .toList());
+    records.put(titleId, changed);
+  }
+
+  /** Starts another history with these records, as a rollback or a restore does. */
+  public synchronized void replaceHistory(TitleRecord... newRecords) {
+    history.clear();
+    pendingRecords.clear();
+    withdrawnNames.clear();
+    resolvedRecords.clear();
+    records.clear();
+    Stream.of(newRecords).forEach(record -> records.put(record.getId(), record));
+  }
+
+  public synchronized void importRecords() {
+    listPendingRecords().forEach(record -> records.put(record.getId(), record));
+    discardRecords();
+  }
+
+  public synchronized void discardRecords() {
+    resolvedRecords.addAll(listPendingRecords());
+    pendingRecords.clear();
+    withdrawnNames.clear();
+  }
+
+  public List<TitleRecord> listPendingRecords() {
+    return pendingRecords.stream().map(SignedTitleRecord::record).toList();
   }
 
   @Override
@@ -110,65 +152,57 @@ public final class MockTracker implements AutoCloseable {
         });
   }
 
-  /** The revision is a hash of the records, and a signature is the id of its key. */
-  private void sendChanges(HttpCall call) throws IOException {
+  /** A signature is the id of its key. */
+  private SignedTitleRecord signRecord(TitleRecord record) {
+    return new SignedTitleRecord(record, "" + keyId, writeIds.getOrDefault(record, List.of()));
+  }
+
+  private synchronized void sendUpdate(HttpCall call) throws IOException {
+    CataloguePoll poll = call.readJson(CataloguePoll.class);
+    polls.add(poll);
     List<TitleRecord> all = List.copyOf(records.values());
-    long revision = epoch << 32 | Integer.toUnsignedLong(all.hashCode());
-    boolean isKnown = Long.toString(revision).equals(call.getQueryParameter("after"));
+    if (history.isEmpty() || !history.lastEntry().getValue().equals(all)) {
+      history.put(new CataloguePosition(history.size(), UUID.randomUUID().toString()), all);
+    }
+    Set<TitleRecord> known = Set.copyOf(history.getOrDefault(poll.position(), List.of()));
     call.sendJson(
-        new CatalogueChanges(
-            isKnown
-                ? List.of()
-                : all.stream()
-                    .map(record -> new SignedTitleRecord(record, "" + keyId, createHistory(record)))
-                    .toList(),
-            revision,
-            true,
-            all.stream().mapToInt(TitleRecord::computeChecksum).sum(),
-            keyId,
+        new CatalogueUpdate(
+            all.stream().filter(record -> !known.contains(record)).map(this::signRecord).toList(),
+            history.lastEntry().getKey(),
+            !history.containsKey(poll.position()),
             isCurrent,
+            !pendingRecords.isEmpty(),
+            "" + resolvedRecords.size(),
+            Set.copyOf(withdrawnNames),
+            keyId,
             clusterId,
-            publicationMs == null
-                ? null
-                : Long.valueOf(
-                    all.stream()
-                        .map(this::createHistory)
-                        .mapToLong(TitleHistory::publicationMs)
-                        .sum()),
-            null,
+            "",
+            new VersionTime(0, ""),
             null));
   }
 
-  private TitleHistory createHistory(TitleRecord record) {
-    return publicationMs == null
-        ? null
-        : historiesById.getOrDefault(record.getId(), new TitleHistory(publicationMs, Map.of(), ""));
-  }
-
-  private void mergeRecords(HttpCall call) throws IOException {
-    List<Integer> rejectedIds = new ArrayList<>();
-    for (SignedTitleRecord signed : call.readJson(SignedTitleRecord[].class)) {
-      TitleRecord record = signed.record();
-      if (signed.history() != null && publicationMs == null) {
-        throw new HttpError(400, "unknown field history");
-      }
-      returnedRecords.add(record);
-      returnedPublicationsMs.add(signed.getPublicationMs());
-      TitleRecord known = records.getOrDefault(record.getId(), record);
-      if (!signed.signature().equals("" + keyId) || !known.entry().equals(record.entry())) {
-        rejectedIds.add(record.getId());
-      } else if (!known.isNewerThan(record)) {
-        records.put(record.getId(), record);
+  private synchronized void recordReport(HttpCall call) throws IOException {
+    DivergenceReport report = call.readJson(DivergenceReport.class);
+    reportListener.run();
+    List<Integer> pendingIndexes = new ArrayList<>();
+    for (int index = 0; index < report.records().size(); index++) {
+      SignedTitleRecord signed = report.records().get(index);
+      if (!resolvedRecords.contains(signed.record())) {
+        pendingRecords.add(signed);
+        pendingIndexes.add(index);
       }
     }
-    returnListener.run();
-    call.sendJson(rejectedIds);
+    withdrawnNames.addAll(report.withdrawnNames());
+    call.sendJson(pendingIndexes);
   }
 
   private void sendLocation(HttpCall call) throws IOException {
     String idText = call.getQueryParameter("id");
     TitleRecord record =
-        records.descendingMap().values().stream()
+        Stream.concat(
+                records.descendingMap().values().stream(),
+                listPendingRecords().stream()
+                    .filter(each -> idText != null && !records.containsKey(each.getId())))
             .filter(each -> each.entry().name().equals(call.getPathParameter("name")))
             .filter(each -> idText == null ? each.isCurrent() : idText.equals("" + each.getId()))
             .findFirst()

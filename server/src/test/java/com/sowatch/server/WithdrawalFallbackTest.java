@@ -9,6 +9,7 @@ import com.sowatch.admin.TitleRegistration;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
+import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.content.Manifest;
@@ -102,6 +103,24 @@ class WithdrawalFallbackTest {
   }
 
   @Test
+  void noVersionUndoesADivergedWithdrawal() throws IOException {
+    MockTracker tracker = resources.push(new MockTracker());
+    TitleRecord film = tracker.addTitle(0, "film");
+    tracker.changeTitle(0, TitleRecord.State.WITHDRAWN, 0);
+    var catalogue = resources.push(new CatalogueFollower(tracker.client, "follower", null));
+    catalogue.startPolling(MockTracker.TIMEOUT);
+    WithdrawalFallback fallback = createFallback(tracker, catalogue);
+    assertThat(fallback.readStatus(0).version()).hasValue(1);
+    tracker.replaceHistory(film);
+    catalogue.requestPoll(MockTracker.TIMEOUT);
+
+    fallback.recordPage(createLog(1, 9, true).readPage(new TitleStateQuery(0, 0, 0), false));
+
+    assertThat(fallback.checkTitle(0)).isTrue();
+    assertThat(fallback.readStatus(0).version()).isEmpty();
+  }
+
+  @Test
   void titleIsReportedAfterAnUndoThatTheCatalogueLacks() throws Exception {
     byte[] piece = new byte[5];
     Manifest manifest = Manifest.fromHashes(5, 5, Manifest.hashBytes(ByteBuffer.wrap(piece)));
@@ -111,7 +130,7 @@ class WithdrawalFallbackTest {
     MockTracker tracker = resources.push(new MockTracker());
     var entry = new TitleRegistration("film", manifest.getDigest(), 5, 5, 1_000).createEntry(0);
     tracker.records.put(0, new TitleRecord(entry, TitleRecord.State.WITHDRAWN, 0, 1));
-    var catalogue = resources.push(new CatalogueFollower(tracker.client, null));
+    var catalogue = resources.push(new CatalogueFollower(tracker.client, "follower", null));
     catalogue.startPolling(MockTracker.TIMEOUT);
 
     assertThat(new TitleReport(content, catalogue).selectTitleIds(_ -> false).get(0)).isTrue();
@@ -158,11 +177,16 @@ class WithdrawalFallbackTest {
     tracker.addTitle(1, "withdrawn");
     tracker.changeTitle(1, TitleRecord.State.WITHDRAWN, 0);
     tracker.isCurrent = isTrackerCurrent;
-    var catalogue = resources.push(new CatalogueFollower(tracker.client, null));
+    var catalogue = resources.push(new CatalogueFollower(tracker.client, "follower", null));
     catalogue.startPolling(MockTracker.TIMEOUT);
+    return createFallback(tracker, catalogue);
+  }
+
+  private WithdrawalFallback createFallback(MockTracker tracker, CatalogueFollower catalogue) {
     return resources.push(
         new WithdrawalFallback(
             catalogue,
+            titleId -> catalogue.getEffectiveRecords().findRecord(titleId),
             tracker.client,
             KeyRing.generate()::deriveAccessKeys,
             directory.resolve("withdrawals.gz")));

@@ -100,8 +100,11 @@ class SecondReleaseDataTest {
   void serverReadsItsCatalogueWithoutTrackers() throws IOException {
     var settings = new AdminSettings(List.of(URI.create("http://127.0.0.1:1")), null);
     try (var admin = new AdminClient(settings, () -> "");
-        var follower = new CatalogueFollower(admin, directory.resolve("content/.catalogue-1.gz"))) {
-      assertThat(follower.listRecords()).containsExactlyInAnyOrderElementsOf(readServedRecords());
+        var follower =
+            new CatalogueFollower(
+                admin, "follower", directory.resolve("content/.catalogue-1.gz"))) {
+      assertThat(follower.getEffectiveRecords().listRecords())
+          .containsExactlyInAnyOrderElementsOf(readServedRecords());
     }
   }
 

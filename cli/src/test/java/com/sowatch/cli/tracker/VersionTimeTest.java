@@ -21,7 +21,7 @@ class VersionTimeTest {
   void restoreWithSlowClocksExceedsTheVersionsThatARunningFollowerHasSeen(@TempDir Path directory)
       throws Exception {
     try (var single = new SingleTracker(directory, false);
-        var follower = new CatalogueFollower(single.client, null)) {
+        var follower = new CatalogueFollower(single.client, "follower", null)) {
       Path backup = directory.resolve("backup.zip");
       single.runner.runCommand("backup", backup);
       long firstMs = System.currentTimeMillis() + 3_600_000;

@@ -5,7 +5,9 @@ import com.sowatch.admin.TrackerDiscovery;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.http.TlsFiles;
+import com.sowatch.server.FollowerHealth;
 import com.sowatch.server.ProcessMetrics;
+import com.sowatch.server.catalogue.CatalogueFollower;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import java.io.IOException;
@@ -32,6 +34,7 @@ final class AccountMetrics {
   AccountMetrics(
       TrackerDiscovery trackers,
       TrackerClock clock,
+      CatalogueFollower catalogue,
       @Nullable TlsFiles tls,
       @Nullable TlsFiles healthTls)
       throws IOException {
@@ -40,6 +43,7 @@ final class AccountMetrics {
         "1 if a tracker answered the latest poll.",
         () -> trackers.isReachable() ? 1 : 0);
     metrics.addClockOffset(clock);
+    FollowerHealth.addGauge(metrics, catalogue);
     metrics.addCertificate("public", tls);
     metrics.addCertificate("health", healthTls);
   }

@@ -26,6 +26,7 @@ import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.wire.ExchangeJson;
+import com.sowatch.server.FollowerHealth;
 import com.sowatch.server.StateDirectory;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.source.runtime.CloseStack;
@@ -34,11 +35,11 @@ import com.sowatch.source.storage.ReloadingSecret;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,9 @@ public final class AccountService implements AutoCloseable {
     var trackers = resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
     proxies = new TrustedProxies(config.trustedProxies(), config.forwardedHeader());
     authenticator = new ViewerAuthenticator(keys::readValue, admin);
-    catalogue = resources.push(new CatalogueFollower(admin, resolveStateFile("catalogue")));
+    catalogue =
+        resources.push(
+            new CatalogueFollower(admin, findFollowerId(), resolveStateFile("catalogue")));
     catalogue.disableResigningSpread();
     catalogue.startPolling(Duration.ZERO);
     int serviceId = random.nextInt();
@@ -104,7 +107,7 @@ public final class AccountService implements AutoCloseable {
     http =
         resources.push(
             new HttpService(config.listenAddress().toSocketAddress(), config.tls(), _ -> null));
-    var metrics = new AccountMetrics(trackers, admin.getClock(), config.tls(), config.healthTls());
+    var metrics = new AccountMetrics(trackers, admin.getClock(), catalogue, config.tls(), config.healthTls());
     http.addRoute(
         "POST",
         "/v1/credentials",
@@ -115,8 +118,7 @@ public final class AccountService implements AutoCloseable {
         "/v1/descriptor",
         Access.PUBLIC,
         metrics.measureHandler("descriptor", this::sendDescriptor));
-    http.addRoute(
-        "GET", "/healthz", Access.PUBLIC, call -> call.sendJson(Map.of("status", "live")));
+    FollowerHealth.addRoute(http, catalogue);
     if (config.healthAddress() != null) {
       HttpService health =
           resources.push(
@@ -143,6 +145,11 @@ public final class AccountService implements AutoCloseable {
     resources.close();
   }
 
+  /** A wildcard or loopback address is the same on every host, so the host's name is added. */
+  private String findFollowerId() {
+    return "account-%s-%s".formatted(readHostName(), config.listenAddress());
+  }
+
   /** The address tells services on one host apart. With port 0, a restart has another one. */
   private @Nullable Path resolveStateFile(String kind) {
     Endpoint address = config.listenAddress();
@@ -155,6 +162,15 @@ public final class AccountService implements AutoCloseable {
   /** Trackers and servers judge expiries by the trackers' time. */
   private Instant readTime() {
     return admin.getClock().instant();
+  }
+
+  /** {@link InetAddress#getLocalHost} fails for a name that does not resolve. */
+  private static String readHostName() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+    } catch (IOException _) {
+      return "localhost";
+    }
   }
 
   private String issueOwnPass(CatalogueEntry entry) {
@@ -241,7 +257,7 @@ public final class AccountService implements AutoCloseable {
 
   /** A cached location may predate both a withdrawal and its undo. */
   private long findStateVersion(TitleLocation location) {
-    TitleRecord record = catalogue.findRecord(location.entry().title().id());
+    TitleRecord record = catalogue.getEffectiveRecords().findRecord(location.entry());
     return Math.max(
         location.version(), record != null && record.isAvailable() ? record.version() : 0);
   }
@@ -263,7 +279,7 @@ public final class AccountService implements AutoCloseable {
     if (!config.grantsCopies()) {
       throw new HttpError(403, "an id without a title needs grants_copies, which is false");
     }
-    TitleRecord record = catalogue.findRecord(titleId);
+    TitleRecord record = catalogue.getEffectiveRecords().findRecord(titleId);
     if (record == null) {
       throw new HttpError(404, "no title has the id " + titleId);
     }
@@ -308,7 +324,7 @@ public final class AccountService implements AutoCloseable {
       throw new HttpError(410, record.describeState());
     }
     TitleLocation location = locations.locateTitle(title, address);
-    checkAvailable(location.entry().title().id());
+    checkAvailable(location.entry());
     if (catalogue.isCurrent()) {
       withdrawalProbe.discardResults();
       return location;
@@ -335,11 +351,12 @@ public final class AccountService implements AutoCloseable {
         : record;
   }
 
-  private void checkAvailable(int titleId) throws HttpError {
-    if (catalogue.isUnavailable(titleId)) {
+  private void checkAvailable(CatalogueEntry entry) throws HttpError {
+    TitleRecord record = catalogue.getEffectiveRecords().findRecord(entry);
+    if (record != null && !record.isAvailable()) {
       catalogue.requestPoll(POLL_TIMEOUT);
+      record = catalogue.getEffectiveRecords().findRecord(entry);
     }
-    TitleRecord record = catalogue.findRecord(titleId);
     if (record != null && !record.isAvailable()) {
       throw new HttpError(410, record.describeState());
     }

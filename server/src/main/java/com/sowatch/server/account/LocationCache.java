@@ -3,7 +3,6 @@ package com.sowatch.server.account;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.http.HttpError;
@@ -183,8 +182,9 @@ final class LocationCache implements AutoCloseable {
   }
 
   /** Throws {@link HttpError} 404 or 410 as the catalogue does, or 503 if no server is known. */
-  TitleLocation locateTitle(TitleSelector title, InetAddress viewerAddress)
+  TitleLocation locateTitle(TitleSelector requested, InetAddress viewerAddress)
       throws IOException, InterruptedException {
+    TitleSelector title = requested.resolveDivergedId(catalogue);
     try {
       TitleLocation location = queryOrReadCache(title, viewerAddress);
       // A late answer, or a stale tracker's, must not take a name back to a replaced title.
@@ -302,14 +302,17 @@ final class LocationCache implements AutoCloseable {
 
   /** For a name, returns its latest title that a server has reported and that is not deleted. */
   private @Nullable CachedTitle findCachedTitle(TitleSelector title) {
-    TitleRecord latest = title.titleId() == null ? catalogue.findLatestRecord(title.name()) : null;
+    TitleRecord latest =
+        title.titleId() == null
+            ? catalogue.getEffectiveRecords().findLatestRecord(title.name())
+            : null;
     // After two restores of one backup, a replaced title can have a higher id than the current one.
     int maxKnownId = latest == null ? Integer.MAX_VALUE : latest.getId();
     for (CachedTitle cached : selectCachedTitles(title).descendingMap().values()) {
       if (title.titleId() == null && isSuperseded(cached.entry(), maxKnownId)) {
         continue;
       }
-      TitleRecord record = catalogue.findRecord(cached.entry().title().id());
+      TitleRecord record = findRecord(cached.entry());
       if (record == null
           || (record.entry().equals(cached.entry())
               && record.getId() <= maxKnownId
@@ -325,7 +328,7 @@ final class LocationCache implements AutoCloseable {
     Integer servedId = servedIds.get(entry);
     return servedId != null
         && ((servedId <= currentId && entry.title().id() != currentId)
-            || catalogue.findRecord(servedId) == null);
+            || catalogue.getEffectiveRecords().findRecord(servedId) == null);
   }
 
   private @Nullable TitleLocation findCachedLocation(TitleSelector title) {
@@ -460,7 +463,7 @@ final class LocationCache implements AutoCloseable {
     formerServers
         .keySet()
         .removeIf(entry -> {
-          TitleRecord record = catalogue.findRecord(entry.title().id());
+          TitleRecord record = findRecord(entry);
           return record == null
               || !record.entry().equals(entry)
               || record.state() == TitleRecord.State.DELETED;
@@ -475,7 +478,7 @@ final class LocationCache implements AutoCloseable {
   private @Nullable CachedTitle selectFallback(@Nullable CachedTitle old, TitleLocation location) {
     if (old != null) {
       if ((old.version() == location.version() && old.entry().equals(location.entry()))
-          || isReplaced(location.entry().title().id())) {
+          || isReplaced(location.entry())) {
         return old;
       }
       retainFormerServers(old); // They refuse the title until they learn of the undo.
@@ -538,30 +541,22 @@ final class LocationCache implements AutoCloseable {
   }
 
   private void recordServedId(TitleLocation location, Map<Integer, CachedTitle> titlesById) {
-    TitleRecord current = catalogue.findLatestRecord(location.entry().name());
+    TitleRecord current = catalogue.getEffectiveRecords().findLatestRecord(location.entry().name());
     for (CachedTitle cached : titlesById.values()) {
       int titleId = cached.entry().title().id();
       // A lost title that has yielded to a lower id must not follow it after the next replacement.
       if (current != null
           && titleId > current.getId()
-          && isReplaced(titleId)
+          && isReplaced(cached.entry())
           && servedIds.putIfAbsent(cached.entry(), current.getId()) == null) {
         isChanged.set(true);
       }
     }
     Integer servedId = location.servedId();
     if (servedId != null) {
-      CachedTitle served = titlesById.get(servedId);
-      if (served != null) {
-        servedIds.computeIfPresent(
-            served.entry(),
-            (_, laterId) ->
-                laterId > servedId && precedesTitle(laterId, servedId) ? null : laterId);
-      }
       Stream.concat(
               Stream.of(location.entry()), titlesById.values().stream().map(CachedTitle::entry))
-          .filter(
-              entry -> precedesTitle(entry.title().id(), servedId) && !servedIds.containsKey(entry))
+          .filter(entry -> entry.title().id() < servedId && !servedIds.containsKey(entry))
           .forEach(entry -> {
             servedIds.put(entry, servedId);
             isChanged.set(true);
@@ -569,22 +564,14 @@ final class LocationCache implements AutoCloseable {
     }
   }
 
-  /** A lost title precedes a lower id that was published again after the restore. */
-  private boolean precedesTitle(int titleId, int otherId) {
-    TitleHistory history = catalogue.findHistory(titleId);
-    TitleHistory other = catalogue.findHistory(otherId);
-    return titleId < otherId
-        || (isReplaced(titleId)
-            && history != null
-            && other != null
-            && history.publicationMs() > 0
-            && history.publicationMs() < other.publicationMs());
+  /** A replacement changes the record's version too, but not its servers. */
+  private boolean isReplaced(CatalogueEntry entry) {
+    TitleRecord record = findRecord(entry);
+    return record != null && !record.isCurrent();
   }
 
-  /** A replacement changes the record's version too, but not its servers. */
-  private boolean isReplaced(int titleId) {
-    TitleRecord record = catalogue.findRecord(titleId);
-    return record != null && !record.isCurrent();
+  private @Nullable TitleRecord findRecord(CatalogueEntry entry) {
+    return catalogue.getEffectiveRecords().findRecord(entry);
   }
 
   private void logOutage(Exception cause) {

@@ -44,7 +44,7 @@ final class LocationFile {
     }
     List<TitleLocation> locations = new ArrayList<>();
     for (StoredTitle title : content.titles()) {
-      TitleRecord record = catalogue.findRecord(title.entry().title().id());
+      TitleRecord record = catalogue.getEffectiveRecords().findRecord(title.entry());
       if (record == null || (record.isAvailable() && record.entry().equals(title.entry()))) {
         List<ServerAddress> servers =
             title.serverIndexes().stream().map(content.servers()::get).toList();

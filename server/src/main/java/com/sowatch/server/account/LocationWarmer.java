@@ -75,7 +75,7 @@ final class LocationWarmer {
 
   private List<TitleSelector> listDueTitles() {
     Set<TitleSelector> titles =
-        catalogue.listRecords().stream()
+        catalogue.getEffectiveRecords().listRecords().stream()
             .filter(TitleRecord::isAvailable)
             .map(record -> new TitleSelector(record.entry().name(), record.getId()))
             .collect(Collectors.toSet());

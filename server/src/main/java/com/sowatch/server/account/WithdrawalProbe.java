@@ -62,7 +62,7 @@ final class WithdrawalProbe implements AutoCloseable {
   private final Function<CatalogueEntry, String> passIssuer;
   private final LongSupplier clockMs;
   private final DirectClient client = new DirectClient(TIMEOUT);
-  private final Map<Integer, Probe> probesByTitleId = new ConcurrentHashMap<>();
+  private final Map<CatalogueEntry, Probe> probesByEntry = new ConcurrentHashMap<>();
   private final RateLimiter extraRequests = RateLimiter.create(EXTRA_REQUESTS_PER_SECOND);
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_PROBE_COUNT);
 
@@ -93,8 +93,8 @@ final class WithdrawalProbe implements AutoCloseable {
       throws InterruptedException {
     long nowMs = clockMs.getAsLong();
     Probe probe =
-        probesByTitleId.compute(
-            location.entry().title().id(),
+        probesByEntry.compute(
+            location.entry(),
             (_, old) ->
                 (old == null || nowMs >= old.startMs + INTERVAL_MS) && permits.tryAcquire()
                     ? startProbe(location, namedServers, new Probe(nowMs, old))
@@ -110,8 +110,8 @@ final class WithdrawalProbe implements AutoCloseable {
 
   /** Call it while the catalogue is current. */
   void discardResults() {
-    if (!probesByTitleId.isEmpty()) {
-      probesByTitleId.clear();
+    if (!probesByEntry.isEmpty()) {
+      probesByEntry.clear();
       confirmationTimesMs.clear();
     }
   }

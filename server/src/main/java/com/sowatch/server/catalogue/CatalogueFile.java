@@ -1,5 +1,7 @@
 package com.sowatch.server.catalogue;
 
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.SignedTitleRecord;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,44 +11,65 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The format of a follower's records on disk. */
 public final class CatalogueFile {
   private static final String NAME_FORMAT = ".catalogue-%s.gz";
 
-  /** The last two are absent from a copy that an earlier release wrote. */
+  /**
+   * Files of earlier releases lack some or all of the fields after {@code records}.
+   *
+   * @param keyId the key that signed all {@code records}
+   * @param records the trackers' catalogue at {@code position}
+   * @param withdrawnNames the names of inactive records that an operator has withdrawn
+   * @param discardedEntries the titles whose diverged records were not adopted, until a server has
+   *     renamed their files
+   */
   record Content(
-      long revision,
       int keyId,
       List<SignedTitleRecord> records,
       @Nullable String clusterId,
-      @Nullable List<InactiveRecord> inactiveRecords) {
+      List<InactiveRecord> inactiveRecords,
+      @Nullable CataloguePosition position,
+      Set<String> withdrawnNames,
+      Set<CatalogueEntry> discardedEntries) {
+    static final Content EMPTY =
+        new Content(0, List.of(), null, List.of(), null, Set.of(), Set.of());
+
     Content {
       Objects.requireNonNull(records, "records");
+      inactiveRecords = Objects.requireNonNullElse(inactiveRecords, List.of());
+      withdrawnNames = Objects.requireNonNullElse(withdrawnNames, Set.of());
+      discardedEntries = Objects.requireNonNullElse(discardedEntries, Set.of());
     }
   }
 
   /**
-   * A record that the catalogue lacks or contradicts.
+   * A record that the trackers' catalogue does not include.
    *
-   * @param clusterId of the cluster that issued it, if that is known
-   * @param hasRemovedKey true if it was rejected after a key rotation; null means false
-   * @param hold set if it is from a later epoch than the catalogue's
+   * @param clusterId of the cluster that issued it; null in a file of ec8b68cd
    */
-  record InactiveRecord(
-      @Nullable String clusterId,
-      SignedTitleRecord signed,
-      @Nullable Boolean hasRemovedKey,
-      @Nullable Hold hold) {}
-
-  /** A record is returned only from {@code minEpoch} on, and is dropped at the expiry. */
-  record Hold(long minEpoch, long expiryEpochSecond) {}
+  record InactiveRecord(@Nullable String clusterId, SignedTitleRecord signed) {
+    boolean belongsTo(@Nullable String otherId) {
+      return clusterId == null || clusterId.equals(otherId);
+    }
+  }
 
   private CatalogueFile() {}
 
   public static Path resolvePath(Path contentDirectory, long serverId) {
     return contentDirectory.resolve(NAME_FORMAT.formatted(serverId));
+  }
+
+  /** Returns the followed and the diverged records of a file of any release. */
+  public static List<SignedTitleRecord> readRecords(Path file) throws IOException {
+    Content content = createCopy(file).readOrThrow();
+    return Stream.concat(
+            content.records().stream(), new CatalogueCopy(content).getDivergedRecords().stream())
+        .toList();
   }
 
   /** Returns the record of the highest id that a server has stored in {@code contentDirectory}. */

@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.GZIPInputStream;
@@ -23,7 +24,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JavaType;
 
 /**
- * State on disk, as gzip of JSON. The trackers have it too, so a failure here is only logged.
+ * State on disk, as gzip of JSON. The process also works without it, so a failure is only logged.
  * Thread-safe.
  */
 public final class StoredCopy<T> {
@@ -46,19 +47,43 @@ public final class StoredCopy<T> {
         Json.MAPPER.getTypeFactory().constructParametricType(Document.class, contentType);
   }
 
+  /** Returns null if the file is missing or unusable. */
   public @Nullable T readContent() {
+    try {
+      return readOrThrow();
+    } catch (NoSuchFileException e) {
+      return null;
+    } catch (IOException e) {
+      LOGGER.warn("Ignoring {}: {}", path, e.getMessage());
+      return null;
+    }
+  }
+
+  /** As {@link #readContent}, and renames an unusable file, so that no flush overwrites it. */
+  @Nullable T readOrQuarantine() {
+    T content = readContent();
+    try {
+      if (content == null && Files.isRegularFile(path)) {
+        Files.move(
+            path,
+            path.resolveSibling(path.getFileName() + "." + UUID.randomUUID() + ".quarantined"));
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot rename {}: {}", path, e.toString());
+    }
+    return content;
+  }
+
+  T readOrThrow() throws IOException {
     try (InputStream input = new GZIPInputStream(Files.newInputStream(path))) {
       // Only reading to the end verifies the checksum.
       Document<T> document = Json.MAPPER.readValue(input.readAllBytes(), documentType);
-      if (!format.equals(document.format())) {
+      if (document == null || !format.equals(document.format()) || document.content() == null) {
         throw new IOException("expected the format " + format);
       }
       return document.content();
-    } catch (NoSuchFileException e) {
-      return null;
-    } catch (IOException | JacksonException e) {
-      LOGGER.warn("Ignoring {}: {}", path, e.getMessage());
-      return null;
+    } catch (JacksonException e) {
+      throw new IOException(Json.describeError(e), e);
     }
   }
 

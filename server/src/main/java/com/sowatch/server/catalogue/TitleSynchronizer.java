@@ -1,11 +1,7 @@
 package com.sowatch.server.catalogue;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.ServerAddress;
@@ -18,7 +14,6 @@ import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.FileStamp;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,7 +40,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a server's content directory in line with the catalogue: it deletes the files of deleted
- * titles, and copies the selected titles that it lacks from other servers.
+ * titles, and copies the selected titles that it lacks from other servers. While the catalogue has
+ * diverged, it only adds files.
  */
 public final class TitleSynchronizer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TitleSynchronizer.class);
@@ -101,14 +97,11 @@ public final class TitleSynchronizer implements AutoCloseable {
 
   private final Set<Integer> pendingIds = ConcurrentHashMap.newKeySet();
 
-  /** The ids whose files are being examined for a renumbered title. */
-  private final Set<Integer> adoptingIds = ConcurrentHashMap.newKeySet();
-
   private final Map<Integer, Backoff> backoffs = new ConcurrentHashMap<>();
   private final Map<Integer, Deletion> deletions = new ConcurrentHashMap<>();
   private final Map<Integer, Confirmation> unconfirmedDeletions = new HashMap<>();
   private final AtomicBoolean isCleaningUp = new AtomicBoolean();
-  private SetMultimap<CatalogueEntry, Integer> searchedIds = HashMultimap.create();
+  private final UnusedFiles unusedFiles;
 
   public TitleSynchronizer(
       CatalogueFollower catalogue, AdminClient admin, TitleCopier copier, Settings settings) {
@@ -116,6 +109,7 @@ public final class TitleSynchronizer implements AutoCloseable {
     this.admin = admin;
     this.copier = copier;
     this.settings = settings;
+    unusedFiles = new UnusedFiles(catalogue, copier.createRenamer(), settings, this::startTask);
     executor.execute(this::planUntilInterrupted);
     for (int i = 0; i < COPY_THREAD_COUNT; i++) {
       executor.execute(this::copyUntilInterrupted);
@@ -136,10 +130,11 @@ public final class TitleSynchronizer implements AutoCloseable {
             isCleaningUp.set(false);
           });
         }
-        List<TitleRecord> records = catalogue.listRecords();
-        adoptFiles(records, round % CLEANUP_ROUND_COUNT == 0);
-        for (TitleRecord record : records) {
-          planTitle(record, settings.fileVersions.apply(record.getId()));
+        Set<Integer> busyIds = unusedFiles.renameFiles(round % CLEANUP_ROUND_COUNT == 0);
+        for (TitleRecord record : catalogue.getCopy().getFollowedRecords()) {
+          if (!busyIds.contains(record.getId())) {
+            planTitle(record, settings.fileVersions.apply(record.getId()));
+          }
         }
         Thread.sleep(ROUND_INTERVAL_MS);
       }
@@ -150,26 +145,31 @@ public final class TitleSynchronizer implements AutoCloseable {
 
   private void planTitle(TitleRecord record, @Nullable FileVersion file) {
     int titleId = record.getId();
-    if (pendingIds.contains(titleId) || adoptingIds.contains(titleId) || isBackingOff(titleId)) {
+    if (pendingIds.contains(titleId) || isBackingOff(titleId)) {
       return;
     }
     CatalogueEntry entry = record.entry();
     if (record.state() == TitleRecord.State.DELETED) {
       var deletion = new Deletion(entry, file);
-      if (!deletion.equals(deletions.get(titleId)) && isConfirmed(deletion, record)) {
+      if (!deletion.equals(deletions.get(titleId))
+          && !catalogue.isDiverged()
+          && isConfirmed(deletion, record)) {
         unconfirmedDeletions.remove(titleId);
         startDeletion(deletion);
       }
       return;
     }
     unconfirmedDeletions.remove(titleId);
-    if (!isComplete(record, file) && isSelected(record) && settings.isScanned.test(titleId)) {
+    if (!isComplete(record, file)
+        && isSelected(record)
+        && settings.isScanned.test(titleId)
+        && (file == null || !catalogue.isDiverged())) {
       pendingIds.add(titleId);
       queue.add(titleId);
     }
   }
 
-  private static boolean isComplete(@Nullable TitleRecord record, @Nullable FileVersion file) {
+  static boolean isComplete(@Nullable TitleRecord record, @Nullable FileVersion file) {
     return record != null && file != null && record.entry().manifestDigest().equals(file.digest());
   }
 
@@ -179,70 +179,23 @@ public final class TitleSynchronizer implements AutoCloseable {
         && settings.namePattern.matcher(record.entry().name()).matches();
   }
 
-  /** Looks for the files of renumbered titles, if those have changed or {@code isForced} is set. */
-  private void adoptFiles(List<TitleRecord> records, boolean isForced) {
-    SetMultimap<CatalogueEntry, Integer> formerIds = HashMultimap.create();
-    for (TitleRecord record : records) {
-      if (record.state() != TitleRecord.State.DELETED
-          && !isComplete(record, settings.fileVersions.apply(record.getId()))) {
-        formerIds.putAll(record.entry(), catalogue.findFormerIds(record.getId()));
-      }
-    }
-    boolean isChanged = !formerIds.equals(searchedIds);
-    searchedIds = formerIds;
-    try {
-      if (!formerIds.isEmpty() && (isChanged || isForced)) {
-        ListMultimap<String, Path> pathsById = copier.listFilesById();
-        formerIds.forEach((entry, formerId) -> {
-          List<Path> paths = pathsById.get(formerId.toString());
-          if (!paths.isEmpty() && adoptingIds.add(formerId)) {
-            startTask(() -> {
-              paths.forEach(path -> adoptFile(path, entry, formerId));
-              adoptingIds.remove(formerId);
-            });
-          }
-        });
-      }
-    } catch (IOException | RuntimeException e) {
-      logAdoptionFailure(e);
-    }
-  }
-
-  private void adoptFile(Path path, CatalogueEntry entry, int formerId) {
-    try {
-      copier.adoptFile(path, entry, formerId, catalogue.findRecord(formerId));
-    } catch (IOException | RuntimeException e) {
-      logAdoptionFailure(e);
-    }
-  }
-
-  private void logAdoptionFailure(Exception failure) {
-    if (!executor.isShutdown() && throttle.tryAcquire()) {
-      LOGGER.warn("Cannot rename the file of a title that has a new id: {}", failure.toString());
-    }
+  private @Nullable TitleRecord findRecord(int titleId) {
+    return catalogue.getCopy().findFollowedRecord(titleId);
   }
 
   private void deleteOrphanedFiles() {
     try {
-      // A server that shares the directory may know of a deletion that a stale copy lacks.
-      if (catalogue.isCurrent()) {
-        copier.updateRetainedFiles(admin.getClock().instant(), catalogue::findRecord);
-      }
       copier.deleteOrphanedFiles(
-          titleId ->
-              isComplete(catalogue.findRecord(titleId), settings.fileVersions.apply(titleId)),
-          titleId -> isSelected(catalogue.findRecord(titleId)));
+          titleId -> isComplete(findRecord(titleId), settings.fileVersions.apply(titleId)),
+          titleId -> isSelected(findRecord(titleId)));
     } catch (IOException | RuntimeException e) {
       if (!executor.isShutdown() && throttle.tryAcquire()) {
-        LOGGER.warn(
-            "Cannot delete the files of interrupted copies or deleted titles: {}", e.toString());
+        LOGGER.warn("Cannot delete the files of interrupted copies: {}", e.toString());
       }
     }
   }
 
-  /**
-   * Restored trackers may have accepted the title again, and the file may be that publication's.
-   */
+  /** A stored deletion may be one that the trackers have lost. */
   private boolean isConfirmed(Deletion deletion, TitleRecord record) {
     Confirmation confirmation = unconfirmedDeletions.get(record.getId());
     if (confirmation == null || !confirmation.deletion.equals(deletion)) {
@@ -250,7 +203,8 @@ public final class TitleSynchronizer implements AutoCloseable {
       unconfirmedDeletions.put(record.getId(), confirmation);
     }
     return confirmation.isComplete.getAsBoolean()
-        && record.equals(catalogue.findRecord(record.getId()));
+        && !catalogue.isDiverged()
+        && record.equals(findRecord(record.getId()));
   }
 
   private void startDeletion(Deletion deletion) {
@@ -284,36 +238,12 @@ public final class TitleSynchronizer implements AutoCloseable {
       if (backoff != null && backoff.durationMs > 2 * MIN_BACKOFF_MS) {
         copier.quarantineUnreadableFile(entry); // The first read errors may be transient.
       }
-      deleteFile(entry);
-      for (Integer formerId : catalogue.findFormerIds(titleId)) {
-        for (Path path : copier.listFilesById().get(formerId.toString())) {
-          if (!copier.adoptFile(path, entry, formerId, catalogue.findRecord(formerId))) {
-            throw new IOException("the file of its former id " + formerId + " is being written");
-          }
-          deleteFile(entry);
-        }
+      if (copier.deleteTitle(entry)) {
+        LOGGER.info("Deleted the file of title {}", titleId);
       }
       deletions.put(titleId, deletion);
     } catch (IOException | RuntimeException e) {
       recordFailure("delete", titleId, e);
-    }
-  }
-
-  private void deleteFile(CatalogueEntry entry) throws IOException {
-    int titleId = entry.title().id();
-    TitleHistory history = catalogue.findHistory(titleId);
-    Path retainedPath =
-        history != null && history.hasReturnedDeletion()
-            ? copier.retainTitle(entry, admin.getClock().instant())
-            : null;
-    if (retainedPath != null) {
-      LOGGER.warn(
-          "The deletion of \"{}\" was returned to the trackers, so its file is now {}",
-          entry.name(),
-          retainedPath);
-    }
-    if (copier.deleteTitle(entry)) {
-      LOGGER.info("Deleted the file of title {}", titleId);
     }
   }
 
@@ -335,10 +265,13 @@ public final class TitleSynchronizer implements AutoCloseable {
   }
 
   private void copyTitle(int titleId) throws IOException, InterruptedException {
-    TitleRecord record = catalogue.findRecord(titleId);
+    TitleRecord record = findRecord(titleId);
     FileVersion file = settings.fileVersions.apply(titleId);
     FileStamp damagedStamp = file != null && file.digest() == null ? file.stamp() : null;
-    if (record == null || !record.isAvailable() || copier.hasFile(record.entry(), damagedStamp)) {
+    if (record == null
+        || !record.isAvailable()
+        || copier.hasFile(record.entry(), damagedStamp)
+        || (catalogue.isDiverged() && copier.isPathUsed(titleId))) {
       return;
     }
     CatalogueEntry entry = record.entry();

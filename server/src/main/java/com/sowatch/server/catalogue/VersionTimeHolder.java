@@ -13,10 +13,7 @@ final class VersionTimeHolder {
 
   private @Nullable VersionTime latest;
 
-  void mergeTime(AdminClient admin, @Nullable VersionTime time) {
-    if (time == null) {
-      return;
-    }
+  void mergeTime(AdminClient admin, VersionTime time) {
     try {
       if (latest == null
           || latest.timeMs() <= time.timeMs()

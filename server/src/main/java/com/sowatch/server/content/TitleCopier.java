@@ -4,12 +4,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.FileMoves;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.storage.FileIo;
@@ -19,14 +16,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and deletes the title files of a content directory on the catalogue's behalf. */
@@ -36,12 +31,6 @@ public final class TitleCopier {
 
   /** Another server that shares the directory retries an interrupted copy well within this time. */
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(5);
-
-  /** Time for an operator to notice that a deletion came from another cluster. */
-  private static final Duration DELETED_FILE_RETENTION = Duration.ofDays(7);
-
-  private static final Pattern RETAINED_NAME =
-      Pattern.compile("(\\d{1,7})\\.title\\.(\\d{1,18})\\.deleted");
 
   /** Returns one piece, which it has checked against the manifest. */
   @FunctionalInterface
@@ -62,10 +51,19 @@ public final class TitleCopier {
     this.usableBytes = usableBytes;
   }
 
+  public TitleRenamer createRenamer() {
+    return new TitleRenamer(directory);
+  }
+
   /** Returns whether the title's file has the entry's manifest, and not {@code damagedStamp}. */
   public boolean hasFile(CatalogueEntry entry, @Nullable FileStamp damagedStamp)
       throws IOException {
     return TitlePath.fromEntry(directory, entry).isUsable(damagedStamp);
+  }
+
+  /** Returns whether a copy of the title would replace or rename a file. */
+  public boolean isPathUsed(int titleId) {
+    return !Files.notExists(TitleFile.resolvePath(directory, titleId), LinkOption.NOFOLLOW_LINKS);
   }
 
   public void copyTitle(int titleId, Manifest manifest, PieceFetcher fetcher)
@@ -115,90 +113,6 @@ public final class TitleCopier {
     if (title.classifyForRepair() == TitlePath.Match.UNKNOWN) {
       title.quarantineFile();
     }
-  }
-
-  /** Renames the title's file, unless that holds other content. Returns its new path, or null. */
-  public @Nullable Path retainTitle(CatalogueEntry entry, Instant now) throws IOException {
-    TitlePath title = TitlePath.fromEntry(directory, entry);
-    long expiryEpochSecond = now.plus(DELETED_FILE_RETENTION).getEpochSecond();
-    String name = title.path().getFileName() + "." + expiryEpochSecond + ".deleted";
-    return title.classifyFile() == TitlePath.Match.COPY
-        ? Files.move(title.path(), directory.resolve(name))
-        : null;
-  }
-
-  /**
-   * Renames each file of {@link #retainTitle} back if its title was revived, or else deletes it
-   * once its retention has ended.
-   */
-  public void updateRetainedFiles(Instant now, IntFunction<@Nullable TitleRecord> records)
-      throws IOException {
-    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*.deleted")) {
-      for (Path path : paths) {
-        Matcher name = RETAINED_NAME.matcher(path.getFileName().toString());
-        if (name.matches()
-            && !restoreFile(path, records.apply(Integer.parseInt(name.group(1))))
-            && Long.parseLong(name.group(2)) <= now.getEpochSecond()) {
-          Files.deleteIfExists(path);
-        }
-      }
-    }
-  }
-
-  private boolean restoreFile(Path path, @Nullable TitleRecord record) throws IOException {
-    if (record == null || record.state() == TitleRecord.State.DELETED) {
-      return false;
-    }
-    TitlePath title = TitlePath.fromEntry(directory, record.entry());
-    boolean isMissingCopy = Files.notExists(title.path()) && title.withPath(path).hasManifest();
-    if (isMissingCopy) {
-      Files.move(path, title.path());
-    }
-    return isMissingCopy;
-  }
-
-  /** Returns the titles' files, also quarantined ones, by the id in their names. */
-  public ListMultimap<String, Path> listFilesById() throws IOException {
-    ListMultimap<String, Path> pathsById = ArrayListMultimap.create();
-    try (var paths = Files.newDirectoryStream(directory, "*.{title,title.*.quarantined}")) {
-      paths.forEach(path -> pathsById.put(path.getFileName().toString().split("\\.", 2)[0], path));
-    }
-    return pathsById;
-  }
-
-  /**
-   * Makes {@code path}, a file of {@code formerId}, that of a renumbered title, if it has the
-   * content that the title lacks. Returns false while a server is writing a file of that id.
-   *
-   * @param formerRecord the title that has {@code formerId} now
-   */
-  public boolean adoptFile(
-      Path path, CatalogueEntry entry, int formerId, @Nullable TitleRecord formerRecord)
-      throws IOException {
-    try (CopyLock lock = CopyLock.tryAcquire(directory, formerId)) {
-      if (lock != null) {
-        renameFile(path, entry, formerRecord);
-      }
-      return lock != null;
-    }
-  }
-
-  private void renameFile(Path path, CatalogueEntry entry, @Nullable TitleRecord originalRecord)
-      throws IOException {
-    TitlePath target = TitlePath.fromEntry(directory, entry);
-    if (!target.withPath(path).hasManifest() || target.hasManifest()) {
-      return;
-    }
-    Path source = path;
-    if (originalRecord != null
-        && originalRecord.state() != TitleRecord.State.DELETED
-        && originalRecord.entry().manifestDigest().equals(target.digest())) {
-      source = directory.resolve(entry.title().id() + ".link"); // Both titles need the file.
-      Files.deleteIfExists(source);
-      Files.createLink(source, path);
-    }
-    target.replaceFile(source, target.classifyFile());
-    FileMoves.syncDirectory(directory);
   }
 
   /**

@@ -42,7 +42,9 @@ class LocationCacheTest {
       tracker.start();
       URI url = URI.create("http://" + Endpoint.fromSocketAddress(tracker.getLocalAddress()));
       try (var admin = new AdminClient(new AdminSettings(List.of(url), null), () -> "");
-          var cache = new LocationCache(admin, new CatalogueFollower(admin, null), nowMs::get)) {
+          var cache =
+              new LocationCache(
+                  admin, new CatalogueFollower(admin, "follower", null), nowMs::get)) {
         for (int i = 0; i < 1_000; i++) {
           assertThat(locateServerId(cache)).isEqualTo(Math.min(i + 1, 21));
         }
@@ -80,7 +82,9 @@ class LocationCacheTest {
       URI url = URI.create("http://" + Endpoint.fromSocketAddress(tracker.getLocalAddress()));
       try (var viewers = Executors.newVirtualThreadPerTaskExecutor();
           var admin = new AdminClient(new AdminSettings(List.of(url), null), () -> "");
-          var cache = new LocationCache(admin, new CatalogueFollower(admin, null), nowMs::get)) {
+          var cache =
+              new LocationCache(
+                  admin, new CatalogueFollower(admin, "follower", null), nowMs::get)) {
         long startNs = System.nanoTime();
         List<Future<TitleLocation>> joins =
             Stream.generate(() ->

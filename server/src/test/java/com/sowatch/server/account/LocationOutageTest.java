@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Endpoint;
@@ -20,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,7 +43,7 @@ class LocationOutageTest {
   void startCache() throws Exception {
     tracker = resources.push(new MockTracker());
     tracker.addTitle(0, "film");
-    catalogue = resources.push(new CatalogueFollower(tracker.client, null));
+    catalogue = resources.push(new CatalogueFollower(tracker.client, "follower", null));
     catalogue.startPolling(MockTracker.TIMEOUT);
     cache = resources.push(new LocationCache(tracker.client, catalogue, MonotonicClock::readMs));
     locateTitle("film", null);
@@ -107,29 +105,46 @@ class LocationOutageTest {
   }
 
   @Test
-  void lostTitleDoesNotTakeTheNameIfItsYieldingWasMissed() throws Exception {
-    tracker.addTitle(1, "film");
-    locateTitle("film", 1);
-    tracker.isDown = true;
-    tracker.publicationMs = 1L;
-    tracker.historiesById.put(0, new TitleHistory(2, Map.of(), ""));
-    tracker.servedId = 0;
-    tracker.unreportedIds.add(2);
-    tracker.addTitle(2, "film");
+  void nameKeepsADivergedSuccessorUntilItIsDiscarded() throws Exception {
+    TitleRecord first = tracker.records.get(0);
     tracker.changeTitle(0, TitleRecord.State.AVAILABLE, 1);
-    tracker.changeTitle(1, TitleRecord.State.AVAILABLE, 1);
-    tracker.isDown = false;
+    tracker.addTitle(1, "film");
+    tracker.servedId = 1;
+    catalogue.requestPoll(MockTracker.TIMEOUT);
+    locateTitle("film", null);
+    tracker.servedId = null;
+    tracker.replaceHistory(first);
+    catalogue.requestPoll(MockTracker.TIMEOUT);
+    assertThat(locateTitle("film", null).entry().title().id()).isOne();
+
+    // Nothing is cached after a restart without the stored locations.
+    try (var restarted = new LocationCache(tracker.client, catalogue, MonotonicClock::readMs)) {
+      TitleLocation location =
+          restarted.locateTitle(new TitleSelector("film", null), InetAddress.getLoopbackAddress());
+      assertThat(location.entry().title().id()).isOne();
+    }
+
+    tracker.discardRecords();
+    catalogue.requestPoll(MockTracker.TIMEOUT);
+    tracker.isDown = true;
+    assertThat(locateTitle("film", null).entry().title().id()).isZero();
+  }
+
+  @Test
+  void divergedTitleWhoseIdWasReusedKeepsItsServers() throws Exception {
+    tracker.replaceHistory();
+    tracker.addTitle(0, "episode");
     catalogue.requestPoll(MockTracker.TIMEOUT);
 
-    cache.fetchLocation(new TitleSelector("film", null), InetAddress.getLoopbackAddress());
-
-    assertThat(locateTitle("film", null).entry().title().id()).isZero();
+    assertThat(locateTitle("episode", null).entry().name()).isEqualTo("episode");
+    assertThat(locateTitle("film", null).entry().name()).isEqualTo("film");
+    assertThat(locateTitle("film", 0).servers()).hasSize(1);
   }
 
   @Test
   void emptyTrackerEvictsNothing() throws Exception {
     tracker.isCurrent = false;
-    tracker.records.clear();
+    tracker.replaceHistory();
 
     assertThat(locateTitle("film", null).servers()).hasSize(1);
   }
@@ -142,7 +157,7 @@ class LocationOutageTest {
     catalogue.requestPoll(MockTracker.TIMEOUT);
     locateTitle("film", null);
     tracker.isCurrent = false;
-    tracker.records.put(0, withdrawn);
+    tracker.replaceHistory(withdrawn);
 
     assertThat(locateTitle("film", 0).servers()).hasSize(1);
   }
@@ -192,7 +207,7 @@ class LocationOutageTest {
     tracker.addTitle(1, "film");
     locateTitle("film", null);
     tracker.isCurrent = false;
-    tracker.records.remove(1);
+    tracker.replaceHistory(tracker.records.get(0));
 
     assertThat(locateTitle("film", null).entry().title().id()).isOne();
   }
@@ -213,7 +228,7 @@ class LocationOutageTest {
       throws Exception {
     var nowMs = new AtomicLong();
     // This catalogue is empty, so no background query races with those of the test.
-    var empty = resources.push(new CatalogueFollower(tracker.client, null));
+    var empty = resources.push(new CatalogueFollower(tracker.client, "follower", null));
     cache = resources.push(new LocationCache(tracker.client, empty, nowMs::get));
     locateTitle("film", null);
     tracker.serverId = 2;
@@ -235,7 +250,7 @@ class LocationOutageTest {
   @Test
   void omittedServerStaysOmittedAcrossARestart(@TempDir Path directory) throws Exception {
     var nowMs = new AtomicLong();
-    var empty = resources.push(new CatalogueFollower(tracker.client, null));
+    var empty = resources.push(new CatalogueFollower(tracker.client, "follower", null));
     Path file = directory.resolve("locations");
     try (var previous = new LocationCache(tracker.client, empty, nowMs::get, file)) {
       for (int serverId : List.of(1, 2)) {

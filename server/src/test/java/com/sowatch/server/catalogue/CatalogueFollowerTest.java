@@ -5,12 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
-import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.CataloguePoll;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
-import com.sowatch.http.Access;
-import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.server.MockTracker;
@@ -18,7 +16,6 @@ import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.runtime.CloseStack;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,35 +50,44 @@ class CatalogueFollowerTest {
     CatalogueFollower follower =
         startFollower(startTracker(false, AVAILABLE), startTracker(true, WITHDRAWN));
 
-    await().atMost(TIMEOUT).until(() -> follower.isUnavailable(0));
+    await().atMost(TIMEOUT).until(() -> isUnavailable(follower));
   }
 
   @Test
   void staleTrackerDoesNotUndoAStoredWithdrawal() throws IOException {
     startFollower(startTracker(true, WITHDRAWN)).close();
 
-    assertThat(startFollower(startTracker(false, AVAILABLE)).isUnavailable(0)).isTrue();
+    assertThat(isUnavailable(startFollower(startTracker(false, AVAILABLE)))).isTrue();
   }
 
   @Test
-  void forgetsTheRecordsThatAnotherClusterRejects() throws IOException {
-    startFollower(startTracker(true, WITHDRAWN)).close();
+  void newPositionIsConfirmedByTheNextPoll() throws IOException {
+    MockTracker tracker = resources.push(new MockTracker());
+    tracker.addTitle(0, "film");
+    CatalogueFollower follower = startFollower(tracker.settings.urls().getFirst());
+    tracker.changeTitle(0, TitleRecord.State.WITHDRAWN, 0);
 
-    assertThat(startFollower(startTracker(true)).listRecords()).isEmpty();
+    await()
+        .atMost(TIMEOUT)
+        .until(() ->
+            tracker.polls.stream()
+                .anyMatch(poll -> poll.position() != null && poll.position().sequence() == 1));
+
+    assertThat(isUnavailable(follower)).isTrue();
+    assertThat(tracker.polls).extracting(CataloguePoll::followerId).containsOnly("follower");
   }
 
   @Test
-  void supersededDeletionIsNotReturnedAfterTheNextLoss() throws IOException {
-    startFollower(startTracker(true, new TitleRecord(ENTRY, TitleRecord.State.DELETED, 0, 9)))
-        .close();
-    var published = new TitleRecord(ENTRY, TitleRecord.State.AVAILABLE, 0, 10);
-    startFollower(startTracker(true, published)).close();
-    MockTracker empty = resources.push(new MockTracker());
-    empty.clusterId = "test";
+  void failedWriteOfTheCopyIsRepeated() throws IOException {
+    Files.delete(directory);
+    try (CatalogueFollower follower = startFollower(startTracker(true, AVAILABLE))) {
+      follower.requestPoll(TIMEOUT);
+      Files.createDirectory(directory);
+    }
 
-    startFollower(empty.settings.urls().getFirst());
-
-    assertThat(empty.records.values()).containsExactly(published);
+    assertThat(CatalogueFile.readRecords(directory.resolve("copy")))
+        .extracting(SignedTitleRecord::record)
+        .containsExactly(AVAILABLE);
   }
 
   @Test
@@ -94,9 +100,12 @@ class CatalogueFollowerTest {
         List.of(new byte[0], new byte[99], Arrays.copyOf(bytes, bytes.length / 2))) {
       Files.write(file, damaged);
       try (CatalogueFollower follower = startFollower(startTracker(true, WITHDRAWN))) {
-        assertThat(follower.listRecords()).containsExactly(WITHDRAWN);
+        assertThat(follower.getEffectiveRecords().listRecords()).containsExactly(WITHDRAWN);
       }
     }
+    assertThat(directory.toFile().list())
+        .filteredOn(name -> name.endsWith(".quarantined"))
+        .hasSize(3);
   }
 
   @Test
@@ -144,7 +153,7 @@ class CatalogueFollowerTest {
             },
             _ -> true);
     resources.push(new TitleSynchronizer(follower, client, new TitleCopier(directory), settings));
-    await().atMost(TIMEOUT).until(() -> roundCount.get() > 3);
+    await().atMost(TIMEOUT).until(() -> roundCount.get() > 6);
   }
 
   private AdminClient createClient(URI... urls) throws IOException {
@@ -153,31 +162,21 @@ class CatalogueFollowerTest {
 
   private CatalogueFollower startFollower(URI... urls) throws IOException {
     var follower =
-        resources.push(new CatalogueFollower(createClient(urls), directory.resolve("copy")));
+        resources.push(
+            new CatalogueFollower(createClient(urls), "follower", directory.resolve("copy")));
     follower.startPolling(TIMEOUT);
     return follower;
   }
 
-  /** The tracker rejects the record of title 0 if it is returned. */
+  private static boolean isUnavailable(CatalogueFollower follower) {
+    return follower.getEffectiveRecords().listRecords().stream()
+        .anyMatch(record -> !record.isAvailable());
+  }
+
   private URI startTracker(boolean isCurrent, TitleRecord... records) throws IOException {
-    var changes =
-        new CatalogueChanges(
-            Arrays.stream(records).map(record -> new SignedTitleRecord(record, "1")).toList(),
-            1,
-            true,
-            Arrays.stream(records).mapToInt(TitleRecord::computeChecksum).sum(),
-            1,
-            isCurrent,
-            "test",
-            null,
-            null,
-            null);
-    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    HttpService http = resources.push(new HttpService(address, null, _ -> null));
-    http.addRoute("GET", "/v1/catalogue/changes", Access.PUBLIC, call -> call.sendJson(changes));
-    http.addRoute(
-        "POST", "/v1/catalogue/records", Access.PUBLIC, call -> call.sendJson(List.of(0)));
-    http.start();
-    return URI.create("http://127.0.0.1:" + http.getLocalAddress().getPort());
+    MockTracker tracker = resources.push(new MockTracker());
+    tracker.isCurrent = isCurrent;
+    tracker.replaceHistory(records);
+    return tracker.settings.urls().getFirst();
   }
 }

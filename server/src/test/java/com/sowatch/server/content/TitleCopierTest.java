@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
 import java.io.IOException;
@@ -83,49 +82,41 @@ class TitleCopierTest {
     assertThat(directory).isEmptyDirectory();
   }
 
-  @Test
-  void retainedFileIsDeletedAfterSevenDays() throws Exception {
-    var copier = new TitleCopier(directory);
-    copier.copyTitle(7, manifest, PIECES::get);
-    var entry = new CatalogueEntry("film", new Title(7, 5, 2, 1_000), manifest.getDigest());
-
-    Path path = copier.retainTitle(entry, Instant.EPOCH);
-
-    copier.updateRetainedFiles(Instant.ofEpochSecond(7 * 86_400 - 1), _ -> null);
-    assertThat(path).exists();
-    copier.updateRetainedFiles(Instant.ofEpochSecond(7 * 86_400), _ -> null);
-    assertThat(directory).isEmptyDirectory();
-  }
-
-  @Test
-  void retainedFileReturnsWithItsTitle() throws Exception {
-    var copier = new TitleCopier(directory);
-    copier.copyTitle(7, manifest, PIECES::get);
-    var entry = new CatalogueEntry("film", new Title(7, 5, 2, 1_000), manifest.getDigest());
-    copier.retainTitle(entry, Instant.EPOCH);
-
-    copier.updateRetainedFiles(Instant.now(), _ -> TitleRecord.fromEntry(entry));
-
-    assertThat(copier.hasFile(entry, null)).isTrue();
-  }
-
   @ParameterizedTest
-  @CsvSource({"7.title, false", "7.title, true", "7.title.1234.quarantined, false"})
-  void renumberedTitleGetsOnlyItsOwnFile(String fileName, boolean isShared) throws Exception {
+  @CsvSource({"false", "true"})
+  void discardingOverwritesNoFile(boolean isShared) throws Exception {
+    var copier = new TitleCopier(directory);
+    var film = new CatalogueEntry("film", new Title(7, 5, 2, 1_000), manifest.getDigest());
+    var other = new CatalogueEntry("other", film.title(), "0".repeat(64));
+    String prefix = "7.title." + manifest.getDigest().substring(0, 8);
+    Path earlierFile = Files.writeString(directory.resolve(prefix + ".discarded"), "earlier");
+    copier.copyTitle(7, manifest, PIECES::get);
+
+    copier.createRenamer().discardFile(other, false);
+    copier.createRenamer().discardFile(film, isShared);
+
+    assertThat(earlierFile).hasContent("earlier");
+    assertThat(TitleRenamer.readDigest(directory.resolve(prefix + ".2.discarded")))
+        .isEqualTo(manifest.getDigest());
+    assertThat(copier.hasFile(film, null)).isEqualTo(isShared);
+  }
+
+  @Test
+  void titleAdoptsOnlyItsOwnContent() throws Exception {
     var copier = new TitleCopier(directory);
     copier.copyTitle(7, manifest, PIECES::get);
-    Path original = Files.move(directory.resolve("7.title"), directory.resolve(fileName));
+    Files.writeString(directory.resolve("8.title"), "other content");
     var film = new CatalogueEntry("film", new Title(8, 5, 2, 1_000), manifest.getDigest());
     var other = new CatalogueEntry("other", new Title(9, 5, 2, 1_000), "0".repeat(64));
+    TitleRenamer renamer = copier.createRenamer();
 
-    assertThat(copier.listFilesById().get("7")).containsExactly(original);
     for (CatalogueEntry entry : List.of(other, film)) {
-      copier.adoptFile(original, entry, 7, TitleRecord.fromEntry(isShared ? film : other));
+      renamer.adoptFile(directory.resolve("7.title"), entry);
     }
 
     assertThat(copier.hasFile(film, null)).isTrue();
-    assertThat(directory.resolve("9.title")).doesNotExist();
-    assertThat(Files.exists(original)).isEqualTo(isShared);
+    assertThat(directory.toFile().list()).hasSize(2);
+    assertThat(renamer.listUnusedFiles().getFirst()).hasContent("other content");
   }
 
   @ParameterizedTest

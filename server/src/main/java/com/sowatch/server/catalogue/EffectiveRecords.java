@@ -1,0 +1,163 @@
+package com.sowatch.server.catalogue;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.admin.TitleRecord.State;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One record for each title that a follower knows, with the state that it enforces. Without a
+ * divergence these are the trackers' records. With one, the titles of both histories play, unless
+ * either history has stopped them. An id may then name several titles. Immutable.
+ */
+public final class EffectiveRecords {
+  /** For each key, the trackers' records come first, and the discarded ones last. */
+  private final ListMultimap<Integer, TitleRecord> recordsById = ArrayListMultimap.create(16, 1);
+
+  private final ListMultimap<String, TitleRecord> recordsByName = ArrayListMultimap.create(16, 1);
+
+  /** The titles whose record is not the trackers'. */
+  private final Set<CatalogueEntry> divergedEntries = new HashSet<>();
+
+  EffectiveRecords(
+      List<TitleRecord> followed,
+      List<TitleRecord> diverged,
+      Set<String> withdrawnNames,
+      Set<CatalogueEntry> discardedEntries) {
+    Map<CatalogueEntry, TitleRecord> records = new LinkedHashMap<>();
+    followed.forEach(record -> records.put(record.entry(), record));
+    if (!diverged.isEmpty()) {
+      addDivergedRecords(records, followed, diverged, withdrawnNames);
+    }
+    for (CatalogueEntry entry : discardedEntries) {
+      if (records.putIfAbsent(entry, new TitleRecord(entry, State.DELETED, 0, 0)) == null) {
+        divergedEntries.add(entry);
+      }
+    }
+    for (TitleRecord record : records.values()) {
+      recordsById.put(record.getId(), record);
+      recordsByName.put(record.entry().name(), record);
+    }
+  }
+
+  /** Prefers the trackers' title of that id. */
+  public @Nullable TitleRecord findRecord(int titleId) {
+    return findRecord(titleId, _ -> true);
+  }
+
+  /** Returns the record of {@code entry}, or else of another title with its id. */
+  public @Nullable TitleRecord findRecord(CatalogueEntry entry) {
+    return findRecord(entry.title().id(), entry::equals);
+  }
+
+  /**
+   * Returns the record of a file with this id and {@code digest}, or else of another title with the
+   * id. If both histories have the content under different names, either can stop it.
+   */
+  public @Nullable TitleRecord findFileRecord(int titleId, @Nullable String digest) {
+    TitleRecord found = findRecord(titleId, entry -> entry.manifestDigest().equals(digest));
+    for (TitleRecord record : recordsById.get(titleId)) {
+      if (record.state() == State.WITHDRAWN && record.entry().manifestDigest().equals(digest)) {
+        return record;
+      }
+    }
+    return found;
+  }
+
+  /** Returns the id's record whose entry is {@code preferred}, or else any other. */
+  public @Nullable TitleRecord findRecord(int titleId, Predicate<CatalogueEntry> preferred) {
+    List<TitleRecord> records = recordsById.get(titleId);
+    for (TitleRecord record : records) {
+      if (preferred.test(record.entry())) {
+        return record;
+      }
+    }
+    return records.isEmpty() ? null : records.getFirst();
+  }
+
+  /** Returns the record of the last title that had {@code name}, in any state. */
+  public @Nullable TitleRecord findLatestRecord(String name) {
+    List<TitleRecord> records = recordsByName.get(name);
+    // Each history may have a current title. Of equal versions, the first one wins.
+    return records.stream()
+        .filter(TitleRecord::isCurrent)
+        .reduce((first, second) -> second.version() > first.version() ? second : first)
+        .or(() -> records.stream().max(Comparator.comparingInt(TitleRecord::getId)))
+        .orElse(null);
+  }
+
+  public List<TitleRecord> listRecords() {
+    return List.copyOf(recordsById.values());
+  }
+
+  /** Returns whether the title's state is not, or not only, from the trackers' history. */
+  public boolean isDiverged(CatalogueEntry entry) {
+    return divergedEntries.contains(entry);
+  }
+
+  private void addDivergedRecords(
+      Map<CatalogueEntry, TitleRecord> records,
+      List<TitleRecord> followed,
+      List<TitleRecord> diverged,
+      Set<String> withdrawnNames) {
+    ListMultimap<String, TitleRecord> followedByName =
+        Multimaps.index(followed, record -> record.entry().name());
+    Multimaps.index(diverged, record -> record.entry().name())
+        .asMap()
+        .forEach((name, ownRecords) -> {
+          List<TitleRecord> others = followedByName.get(name);
+          for (TitleRecord own : ownRecords) {
+            boolean isDeleted = others.stream().anyMatch(other -> deletesLostTitle(other, own));
+            records.merge(
+                own.entry(),
+                isDeleted ? own.withState(State.DELETED) : own,
+                EffectiveRecords::combineRecords);
+            divergedEntries.add(own.entry());
+          }
+          if (withdrawnNames.contains(name)
+              || ownRecords.stream().anyMatch(EffectiveRecords::withdrawsName)
+              || others.stream().anyMatch(EffectiveRecords::withdrawsName)) {
+            ownRecords.forEach(record -> withdrawTitle(records, record.entry()));
+            others.forEach(record -> withdrawTitle(records, record.entry()));
+          }
+        });
+  }
+
+  private void withdrawTitle(Map<CatalogueEntry, TitleRecord> records, CatalogueEntry entry) {
+    TitleRecord record = records.get(entry);
+    if (record != null && record.isAvailable()) {
+      records.put(entry, record.withState(State.WITHDRAWN));
+      divergedEntries.add(entry);
+    }
+  }
+
+  private static boolean withdrawsName(TitleRecord record) {
+    return record.state() == State.WITHDRAWN && record.isCurrent();
+  }
+
+  /** An operator who deletes a name means all of its titles, also those that trackers have lost. */
+  private static boolean deletesLostTitle(TitleRecord followed, TitleRecord diverged) {
+    return followed.state() == State.DELETED
+        && followed.deletionEpochSecond() == 0
+        && followed.version() > diverged.version();
+  }
+
+  /** Takes the more restrictive state, and a replacement from either record of one title. */
+  private static TitleRecord combineRecords(TitleRecord first, TitleRecord second) {
+    return new TitleRecord(
+        first.entry(),
+        first.state().compareTo(second.state()) >= 0 ? first.state() : second.state(),
+        Math.max(first.deletionEpochSecond(), second.deletionEpochSecond()),
+        Math.max(first.version(), second.version()));
+  }
+}
