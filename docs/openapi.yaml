@@ -265,18 +265,6 @@ paths:
           description: OK
           content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/TitleRecord'}}}}
         default: {$ref: '#/components/responses/Error'}
-    post:
-      summary: Return records that a restore has lost. Returns the rejected ids.
-      description: A deletion is also rejected if its title has been published again since. The title then has a higher version. A record whose id names another title is rejected, and usually adopted under a new id if its name is free. A new id that another cluster has assigned is rejected.
-      x-access: account
-      requestBody:
-        required: true
-        content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/SignedTitleRecord'}}}}
-      responses:
-        '200':
-          description: OK
-          content: {application/json: {schema: {type: array, items: {type: integer}}}}
-        default: {$ref: '#/components/responses/Error'}
   /v1/catalogue/reservations:
     post:
       summary: Keep new titles from taking an id up to a record's. Returns whether its signature is valid.
@@ -301,16 +289,88 @@ paths:
           description: OK
           content: {application/json: {schema: {type: boolean}}}
         default: {$ref: '#/components/responses/Error'}
-  /v1/catalogue/changes:
-    get:
-      summary: The records that have changed after a revision.
+  /v1/catalogue/polls:
+    post:
+      summary: One page of the changes since a follower's position, or of a snapshot. The position confirms the withdrawals before it.
       x-access: account
-      parameters:
-        - {name: after, in: query, schema: {type: integer}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/CataloguePoll'}}}
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {$ref: '#/components/schemas/CatalogueChanges'}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/CatalogueUpdate'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/diverged-records:
+    post:
+      summary: Report up to 500 records that the catalogue does not include. Returns the index of each that awaits the operator's decision.
+      x-access: account
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/DivergenceReport'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {type: integer}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/divergence:
+    get:
+      summary: The titles with writes that only followers have. While there is one, every catalogue write but a withdrawal gets 409.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/DivergedTitle'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/import:
+    post:
+      summary: Adopt the writes to about 500 diverged titles, and return those titles. Repeat it until it returns none.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/DivergenceSelection'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/DivergedTitle'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/discard:
+    post:
+      summary: Like an import, but accept the loss of the writes.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/DivergenceSelection'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/DivergedTitle'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/unconfirmed:
+    get:
+      summary: The servers and account services that have not confirmed a withdrawal.
+      parameters:
+        - {name: allow_stale, in: query, description: Answer without a quorum., schema: {type: boolean}}
+        - {name: name, in: query, description: Only the withdrawal of this title., schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/UnconfirmedFollower'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/followers/{id}:
+    delete:
+      summary: Stop expecting confirmations from a follower, until it polls again.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: boolean}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/catalogue/intact-titles:
     post:
@@ -898,26 +958,65 @@ components:
       properties:
         record: {$ref: '#/components/schemas/TitleRecord'}
         signature: {type: string}
-        history:
-          description: The writes that led to the record. Store and return it unchanged.
-          type: object
-          properties:
-            publication_ms: {type: integer}
-            values: {type: object, additionalProperties: {type: string}}
-            signature: {type: string}
-    CatalogueChanges:
+        write_ids: {type: array, items: {type: string}, description: 'The latest 16 writes to the title, oldest first.'}
+    CataloguePosition:
+      type: object
+      properties:
+        sequence: {type: integer}
+        write_id: {type: string}
+    CataloguePoll:
+      type: object
+      properties:
+        follower_id: {type: string}
+        position: {type: [object, 'null'], description: From the last page of the previous poll. Null asks for a snapshot.}
+        cursor: {type: [object, 'null'], description: From the previous page.}
+    CatalogueUpdate:
       type: object
       properties:
         records: {type: array, items: {$ref: '#/components/schemas/SignedTitleRecord'}}
-        revision: {type: integer}
-        is_last: {type: boolean}
-        checksum: {type: integer}
+        position: {$ref: '#/components/schemas/CataloguePosition'}
+        is_snapshot: {type: boolean, description: 'On the first page, whether the pages have the whole catalogue.'}
+        is_current: {type: boolean, description: False if this tracker is cut off from the control leader.}
+        is_diverged: {type: boolean}
+        resolution_id: {type: string, description: Changes with each import or discard.}
+        withdrawn_names: {type: array, items: {type: string}, description: The diverged titles that the operator has withdrawn.}
         key_id: {type: integer}
-        is_current: {type: boolean}
         cluster_id: {type: string}
-        publication_checksum: {type: string, description: The sum of publication_ms over the whole catalogue.}
         sample_pass: {type: string, description: An expired access pass under the active key.}
         version_time: {$ref: '#/components/schemas/VersionTime'}
+        cursor: {type: [object, 'null'], description: Opaque. Null on the last page.}
+    DivergenceReport:
+      type: object
+      properties:
+        follower_id: {type: string}
+        records: {type: array, items: {$ref: '#/components/schemas/SignedTitleRecord'}}
+        withdrawn_names: {type: array, items: {type: string}}
+    DivergenceSelection:
+      type: object
+      properties:
+        names: {type: array, items: {type: string}, description: All if omitted.}
+        follower_id: {type: [string, 'null'], description: Only this follower's writes. A discard spares those that another has too.}
+    DivergedTitle:
+      type: object
+      properties:
+        name: {type: string}
+        follower_ids: {type: array, items: {type: string}}
+        changes: {type: array, items: {type: string}}
+        conflicts: {type: array, items: {type: string}, description: Why an import keeps only the withdrawals.}
+        commands: {type: array, items: {type: string}, description: Each repeats a write that an import leaves out or reverses.}
+    UnconfirmedFollower:
+      type: object
+      properties:
+        follower_id: {type: string}
+        last_poll_epoch_second: {type: integer, description: Up to an hour early. 0 if it has never polled.}
+        names: {type: array, items: {type: string}, description: The latest 10 titles that it may still deliver.}
+    CatalogueStatus:
+      type: object
+      properties:
+        diverged_title_count: {type: integer}
+        diverged_title_names: {type: array, items: {type: string}, description: The first 10.}
+        diverged_follower_ids: {type: array, items: {type: string}, description: The first 10.}
+        unconfirmed_followers: {type: array, items: {$ref: '#/components/schemas/UnconfirmedFollower'}}
     VersionTime:
       description: The Unix time that the map and routing versions have reached.
       type: object
@@ -1030,6 +1129,7 @@ components:
         hot_titles: {type: array, items: {$ref: '#/components/schemas/HotTitle'}}
         are_trackers_ready: {type: boolean}
         fleet: {$ref: '#/components/schemas/Fleet'}
+        catalogue: {$ref: '#/components/schemas/CatalogueStatus'}
         warnings: {type: array, items: {type: string}}
     Node:
       type: object

@@ -218,8 +218,7 @@ public final class AdminClient implements AutoCloseable {
 
   /** Keeps new titles from taking an id up to the record's. Returns whether it is authentic. */
   public boolean reserveIds(SignedTitleRecord record) throws IOException {
-    return sendUnguardedJson(
-        "POST", "/v1/catalogue/reservations", record, Boolean.class);
+    return sendUnguardedJson("POST", "/v1/catalogue/reservations", record, Boolean.class);
   }
 
   /** Returns whether {@code credential} is an authentic viewer's, whatever its expiry. */

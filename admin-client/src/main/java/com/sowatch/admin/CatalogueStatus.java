@@ -11,7 +11,8 @@ public record CatalogueStatus(
     List<String> divergedTitleNames,
     List<String> divergedFollowerIds,
     List<UnconfirmedFollower> unconfirmedFollowers) {
-  public static final CatalogueStatus EMPTY = new CatalogueStatus(0, List.of(), List.of(), List.of());
+  public static final CatalogueStatus EMPTY =
+      new CatalogueStatus(0, List.of(), List.of(), List.of());
 
   /**
    * A server or account service that may still deliver withdrawn or deleted titles.

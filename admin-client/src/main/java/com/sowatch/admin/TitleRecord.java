@@ -1,8 +1,6 @@
 package com.sowatch.admin;
 
-import com.sowatch.protocol.Hashing;
 import java.util.Locale;
-import java.util.Objects;
 
 /**
  * The catalogue's state of one title id. Of two records for an id, the higher version is current.

@@ -1,6 +1,5 @@
 package com.sowatch.cli;
 
-import com.sowatch.cli.tracker.CatalogueCommand;
 import static java.util.Objects.requireNonNull;
 
 import com.sowatch.cli.demo.DemoCommand;
@@ -11,6 +10,7 @@ import com.sowatch.cli.media.PublishCommand;
 import com.sowatch.cli.media.ServerCommand;
 import com.sowatch.cli.media.WatchCommand;
 import com.sowatch.cli.tracker.BackupCommand;
+import com.sowatch.cli.tracker.CatalogueCommand;
 import com.sowatch.cli.tracker.ClusterCommand;
 import com.sowatch.cli.tracker.ExplainCommand;
 import com.sowatch.cli.tracker.KeysCommand;

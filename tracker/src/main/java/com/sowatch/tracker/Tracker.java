@@ -1,7 +1,5 @@
 package com.sowatch.tracker;
 
-import com.sowatch.tracker.admin.FollowerRegistry;
-import com.sowatch.tracker.admin.FollowerRoutes;
 import static java.util.Objects.requireNonNull;
 
 import com.sowatch.admin.AdminClient;
@@ -19,6 +17,8 @@ import com.sowatch.tracker.admin.CatalogueRoutes;
 import com.sowatch.tracker.admin.ClusterRoutes;
 import com.sowatch.tracker.admin.CredentialRoutes;
 import com.sowatch.tracker.admin.FleetMonitor;
+import com.sowatch.tracker.admin.FollowerRegistry;
+import com.sowatch.tracker.admin.FollowerRoutes;
 import com.sowatch.tracker.admin.JoinRateRoutes;
 import com.sowatch.tracker.admin.MonitoringRoutes;
 import com.sowatch.tracker.admin.NodeWarnings;
@@ -170,7 +170,9 @@ public final class Tracker implements AutoCloseable {
     new BackupRoutes(plane, maps, config.dataDirectory().resolve(".restore-staging"))
         .addRoutes(http);
     new PolicyRoutes(plane, maps, fleet).addRoutes(http);
-    addPart(new MonitoringRoutes(plane, dataPlane.getMetrics(), traffic, fleet, followers, warnings))
+    addPart(
+            new MonitoringRoutes(
+                plane, dataPlane.getMetrics(), traffic, fleet, followers, warnings))
         .addRoutes(http);
     addPart(maps).start(http);
     adminRoutes = http.listRoutes();

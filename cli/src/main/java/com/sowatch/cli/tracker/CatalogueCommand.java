@@ -3,10 +3,12 @@ package com.sowatch.cli.tracker;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.DivergedTitle;
 import com.sowatch.admin.DivergenceSelection;
+import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.server.catalogue.CatalogueFile;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,8 +37,7 @@ public final class CatalogueCommand {
         names = "--follower",
         paramLabel = "ID",
         description = "Only the writes of this follower, such as server-7.")
-    @Nullable
-    String followerId;
+    @Nullable String followerId;
 
     @Mixin final AdminOptions admin = new AdminOptions();
     @Mixin final OutputOptions output = new OutputOptions();
@@ -46,7 +47,8 @@ public final class CatalogueCommand {
   void listDifferences(@Mixin AdminOptions admin, @Mixin OutputOptions output) throws IOException {
     try (AdminClient client = admin.createClient()) {
       List<DivergedTitle> titles = fetchTitles(client);
-      output.printResult(titles, titles.isEmpty() ? NOT_DIVERGED : formatTitles("diverged", titles));
+      output.printResult(
+          titles, titles.isEmpty() ? NOT_DIVERGED : formatTitles("diverged", titles));
     }
   }
 
@@ -61,8 +63,7 @@ public final class CatalogueCommand {
               paramLabel = "FILE",
               arity = "0..1",
               description = "The catalogue file of a follower that cannot report by itself.")
-          @Nullable
-          Path file,
+          @Nullable Path file,
       @Mixin ResolutionOptions options)
       throws IOException {
     try (AdminClient client = options.admin.createClient()) {
@@ -73,7 +74,7 @@ public final class CatalogueCommand {
         options.followerId = "file-" + file.getFileName();
         client.reportDivergedRecords(
             options.followerId,
-            CatalogueFile.readRecords(file).stream()
+            readRecords(file).stream()
                 .filter(each ->
                     options.names.isEmpty() || options.names.contains(each.record().entry().name()))
                 .toList(),
@@ -105,6 +106,16 @@ public final class CatalogueCommand {
       String path = "/v1/catalogue/followers/" + AdminClient.encodeText(followerId);
       client.sendJson("DELETE", path, Map.of(), Boolean.class);
       output.printResult(Map.of("follower_id", followerId), "forgot " + followerId);
+    }
+  }
+
+  private static List<SignedTitleRecord> readRecords(Path file) throws IOException {
+    try {
+      return CatalogueFile.readRecords(file);
+    } catch (FileSystemException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new IOException(file + " is not a follower's catalogue file: " + e.getMessage(), e);
     }
   }
 

@@ -1,23 +1,23 @@
 package com.sowatch.cli.tracker;
 
-import com.sowatch.admin.CatalogueStatus.UnconfirmedFollower;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.List;
-import java.time.Duration;
-import com.sowatch.protocol.Arguments;
-import com.sowatch.protocol.Json;
 import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.CatalogueStatus.UnconfirmedFollower;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Json;
 import com.sowatch.tracker.admin.PolicyRoutes;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The operator's levers on ranking. Each prints the resulting policy. */
 @Command(name = "policy", description = "Drain servers, block peers, withdraw titles, set prices.")

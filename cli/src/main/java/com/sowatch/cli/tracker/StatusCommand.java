@@ -1,7 +1,7 @@
 package com.sowatch.cli.tracker;
 
-import com.sowatch.admin.CatalogueStatus;
 import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.CatalogueStatus;
 import com.sowatch.admin.ClusterStatus;
 import com.sowatch.admin.FleetStatus;
 import com.sowatch.cli.AdminOptions;
@@ -22,7 +22,8 @@ import picocli.CommandLine.Option;
     name = "status",
     description = {
       "Show trackers, shards, servers and hot titles.",
-      "Exits with 3 if a replica is not ready, if servers are down and a title has no other, or if the catalogue has diverged."
+      "Exits with 3 if a replica is not ready, if servers are down and a title has no other, or if"
+          + " the catalogue has diverged."
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final int NOT_READY_STATUS = 3;
@@ -87,7 +88,8 @@ public final class StatusCommand implements Callable<Integer> {
         .map(UnconfirmedFollowers::describeFollower)
         .forEach(warnings::add);
     if (listedCount < followerCount) {
-      warnings.add("nor have %d more followers; see --all-servers".formatted(followerCount - listedCount));
+      warnings.add(
+          "nor have %d more followers; see --all-servers".formatted(followerCount - listedCount));
     }
     return warnings.stream().map(text -> "warning: " + text + "\n").collect(Collectors.joining());
   }

@@ -58,7 +58,7 @@ class DrainCompletionTest {
         new ClusterStatus.Group(
             "shard-0", leaderId, -1, 1, Map.of(1, role), List.of(), 0, 0, Map.of());
     return new ClusterStatus(
-        "test", 2, 1, true, true, true, nodes, List.of(group), List.of(), null, List.of());
+        "test", 2, 1, true, true, true, nodes, List.of(group), List.of(), null, null, List.of());
   }
 
   private static ClusterStatus.Node createNode(int id, String state, String health) {

@@ -272,9 +272,6 @@ class OpenApiTest {
     callRoute(
         "POST /v1/catalogue/registrations",
         "{'titles':[" + registration + "],'replaced_retention_seconds':60}");
-    JsonNode changes = Json.MAPPER.readTree(callRoute("GET /v1/catalogue/changes?after=0", ""));
-    callRoute("POST /v1/catalogue/records", changes.get("records").toString());
-    callRoute("POST /v1/catalogue/reservations", changes.at("/records/0").toString());
     callRoute(
         "POST /v1/catalogue/intact-titles", new String(callRoute("GET /v1/titles", ""), UTF_8));
     callRoute("POST /v1/viewer-verifications", "{'credential':'" + issueViewerCredential() + "'}");
@@ -286,6 +283,7 @@ class OpenApiTest {
         "GET /v1/titles/film/location?address=127.0.0.1&id=0",
         "GET /v1/titles/film/explanation?address=127.0.0.1&piece=0&reachability=open",
         "DELETE /v1/titles/other");
+    callFollowerRoutes();
     for (int viewerId : List.of(0, 1)) {
       checker.sendRequest(
           single.settings.urls().getFirst().toString(),
@@ -354,6 +352,26 @@ class OpenApiTest {
     for (String request : requests) {
       callRoute(request, "");
     }
+  }
+
+  private void callFollowerRoutes() throws Exception {
+    String poll = "{'follower_id':'silent','position':null,'cursor':null}";
+    JsonNode record =
+        Json.MAPPER.readTree(callRoute("POST /v1/catalogue/polls", poll)).at("/records/0");
+    callRoute("POST /v1/catalogue/reservations", record.toString());
+    callRoute(
+        "POST /v1/catalogue/diverged-records",
+        "{'follower_id':'silent','withdrawn_names':[],'records':[%s]}"
+            .formatted(record.toString().replace("film", "lost")));
+    callRoutes("GET /v1/catalogue/divergence");
+    callRoute("POST /v1/catalogue/import", "{'names':['film'],'follower_id':'silent'}");
+    callRoute("POST /v1/catalogue/discard", "{}");
+    await()
+        .atMost(TIMEOUT)
+        .until(() ->
+            new String(callRoute("GET /v1/catalogue/unconfirmed?name=other", ""), UTF_8)
+                .contains("silent"));
+    callRoutes("DELETE /v1/catalogue/followers/silent");
   }
 
   private byte[] callRoute(String request, String body) throws Exception {

@@ -145,6 +145,14 @@ final class SingleTracker implements AutoCloseable {
     await().atMost(Duration.ofSeconds(90)).until(() -> runner.tryCommand("status").status() == 0);
   }
 
+  /** Waits until followers have reported lost writes to exactly these titles. */
+  void awaitDivergence(String... names) {
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .ignoreExceptions()
+        .until(() -> client.getStatus().catalogue().divergedTitleNames(), List.of(names)::equals);
+  }
+
   Path getKeyFile() {
     return directory.resolve("cluster.keys");
   }

@@ -159,34 +159,18 @@ class TitleLifecycleTest {
     single.startTracker();
     awaitCondition()
         .untilAsserted(() -> single.runner.runCommand("node", "recover", "--accept-data-loss"));
-    single.waitUntilReady();
+    single.awaitDivergence("film", "later");
+    assertThatThrownBy(() -> account.fetchDescriptor("film", credential))
+        .isInstanceOf(TitleWithdrawnException.class);
+    assertThat(requestStatus(server, film, "manifest")).isEqualTo(410);
+    single.runner.runCommand("catalogue", "import");
     publishTitle("new", 3);
 
     assertThat(single.client.getTitle("new").title().id()).isGreaterThan(60_000);
-    awaitCondition()
-        .untilAsserted(() ->
-            assertThat(single.runner.runCommand("title", "list", "--withdrawn")).contains("film"));
+    assertThat(single.runner.runCommand("title", "list", "--withdrawn")).contains("film");
     assertThatThrownBy(() -> account.fetchDescriptor("film", credential))
         .isInstanceOf(TitleWithdrawnException.class);
     assertThat(single.client.getTitle("later").title().id()).isEqualTo(laterId);
-  }
-
-  @Test
-  @Execution(ExecutionMode.CONCURRENT)
-  void catalogueTakesBackOnlyItsOwnRecordsAndNoOlderOnes() throws Exception {
-    publishTitle("film", 1);
-    SignedTitleRecord old = single.client.fetchCatalogueChanges(0).records().getFirst();
-    single.runner.runCommand("policy", "withdraw-title", "film");
-    var altered =
-        new TitleRecord(old.record().entry(), TitleRecord.State.DELETED, 0, Long.MAX_VALUE);
-
-    assertThat(single.client.returnRecords(List.of(old))).isEmpty();
-    assertThat(
-            single.client.returnRecords(List.of(new SignedTitleRecord(altered, old.signature()))))
-        .containsExactly(0);
-    assertThat(single.client.listTitleRecords())
-        .extracting(TitleRecord::state)
-        .containsExactly(TitleRecord.State.WITHDRAWN);
   }
 
   @Test

@@ -5,35 +5,27 @@ import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 import com.google.common.base.Splitter;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.RegistrationBatch;
-import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
-import com.sowatch.admin.VersionTime;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Limits;
-import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
-import com.sowatch.tracker.control.VersionTimes;
 import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +37,7 @@ public final class CatalogueRoutes {
   private final CatalogueMaintenance maintenance;
 
   public CatalogueRoutes(
-      ControlPlane control,
-      Supplier<KeyRing> keyRing,
-      CatalogueMaintenance maintenance) {
+      ControlPlane control, Supplier<KeyRing> keyRing, CatalogueMaintenance maintenance) {
     this.keyRing = keyRing;
     store = control.getStore();
     catalogue = new Catalogue(store);

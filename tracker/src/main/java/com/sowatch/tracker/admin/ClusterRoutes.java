@@ -1,9 +1,8 @@
 package com.sowatch.tracker.admin;
 
-import com.sowatch.tracker.control.WriteGuard;
-import com.sowatch.admin.CatalogueStatus;
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
+import com.sowatch.admin.CatalogueStatus;
 import com.sowatch.admin.ClusterStatus;
 import com.sowatch.admin.FleetStatus;
 import com.sowatch.core.routing.ShardLoad;
@@ -22,6 +21,7 @@ import com.sowatch.tracker.control.OtherFounding;
 import com.sowatch.tracker.control.Placement;
 import com.sowatch.tracker.control.RecoveryGuard;
 import com.sowatch.tracker.control.TrackerNode;
+import com.sowatch.tracker.control.WriteGuard;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -71,7 +71,11 @@ public final class ClusterRoutes {
   }
 
   public ClusterRoutes(
-      String clusterId, ControlPlane control, FleetMonitor fleet, FollowerRoutes followers, NodeWarnings warnings) {
+      String clusterId,
+      ControlPlane control,
+      FleetMonitor fleet,
+      FollowerRoutes followers,
+      NodeWarnings warnings) {
     this.fleet = fleet;
     this.followers = followers;
     this.warnings = warnings;
@@ -151,7 +155,10 @@ public final class ClusterRoutes {
         clusterId,
         control.getNodeId(),
         control.getRoutingVersion(),
-        view.isReady() && !servers.isDegraded() && otherIds.isEmpty() && catalogue.divergedTitleCount() == 0,
+        view.isReady()
+            && !servers.isDegraded()
+            && otherIds.isEmpty()
+            && catalogue.divergedTitleCount() == 0,
         view.isReady(),
         view.isBalanced(),
         layout.getMembers().stream().map(node -> describeNode(view, node)).toList(),

@@ -62,7 +62,9 @@ public final class MonitoringRoutes implements AutoCloseable {
         "GET",
         "/metrics",
         Access.PUBLIC,
-        call -> TrackerMetrics.sendMetrics(call, control, metrics, recorder, fleet, followers, warnings));
+        call ->
+            TrackerMetrics.sendMetrics(
+                call, control, metrics, recorder, fleet, followers, warnings));
     StatusPage.addRoutes(http);
     Routes.addJsonRoute(http, "GET", "/v1/traffic", Access.OPERATOR, _ -> collectTraffic());
   }

@@ -43,8 +43,8 @@ public final class NodeWarnings {
     return Stream.concat(
             Stream.ofNullable(control.getStore().getFeatureVersion().findObstacle()),
             control.getRpc().callNodes(nodeIds, LIST, true).entrySet().stream()
-                .flatMap(
-                    node -> Stream.of(node.getValue()).map(text -> "node " + node.getKey() + ": " + text)))
+                .flatMap(node ->
+                    Stream.of(node.getValue()).map(text -> "node " + node.getKey() + ": " + text)))
         .toList();
   }
 

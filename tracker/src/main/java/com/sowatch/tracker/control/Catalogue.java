@@ -1,17 +1,15 @@
 package com.sowatch.tracker.control;
 
-import com.google.common.collect.Sets;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.CataloguePoll;
 import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.CatalogueUpdate;
-import com.sowatch.replication.ReplicationException;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
-import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.replication.ReplicationException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -20,15 +18,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The registered titles. An id names one content forever; a name refers to its latest id. Servers
@@ -138,7 +131,8 @@ public final class Catalogue {
   public void deleteRecords(List<TitleRecord> records) throws InterruptedException {
     runEdit(edit -> {
       for (TitleRecord record : records) {
-        if (index.listPendingRecords().isEmpty() && record.equals(index.findRecord(record.getId()))) {
+        if (index.listPendingRecords().isEmpty()
+            && record.equals(index.findRecord(record.getId()))) {
           edit.changeState(record, TitleRecord.State.DELETED);
         }
       }
@@ -183,7 +177,8 @@ public final class Catalogue {
       page = index.readPage(null, PAGE_RECORD_COUNT);
     }
     if (page == null) {
-      throw new ReplicationException("this tracker's copy of the catalogue lacks the poll's position");
+      throw new ReplicationException(
+          "this tracker's copy of the catalogue lacks the poll's position");
     }
     StoredRecord last = page.isLast() ? null : page.records().getLast();
     return new CatalogueUpdate(

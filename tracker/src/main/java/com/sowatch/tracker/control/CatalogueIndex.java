@@ -1,6 +1,5 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.protocol.auth.ContentTag;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
@@ -12,6 +11,7 @@ import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
+import com.sowatch.protocol.auth.ContentTag;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -273,7 +273,9 @@ final class CatalogueIndex {
             Integer.valueOf(key.substring(WRITES_PREFIX.length())),
             Json.MAPPER.readValue(value, Writes.class));
       } else if (value != null
-          && (key.startsWith(LOG_PREFIX) || key.equals(HEAD_KEY) || key.equals(RESOLUTION_ID_KEY))) {
+          && (key.startsWith(LOG_PREFIX)
+              || key.equals(HEAD_KEY)
+              || key.equals(RESOLUTION_ID_KEY))) {
         historyValues.put(key, value);
       }
     }

@@ -28,7 +28,10 @@ public final class CatalogueMaintenance {
     }
   }
 
-  /** Waits until followers have had time to report lost titles. A write's guard detects any later epoch. */
+  /**
+   * Waits until followers have had time to report lost titles. A write's guard detects any later
+   * epoch.
+   */
   public void awaitReports() throws InterruptedException {
     if (!store.isFollowingLeader()) {
       store.readLatestRevision();

@@ -50,7 +50,8 @@ final class CatalogueMigration {
         .flatMap(prefix -> store.getValues(prefix).keySet().stream())
         .forEach(key -> writes.put(key, null));
     streamPolicyWithdrawals(store)
-        .forEach(each -> writes.put(CatalogueIndex.RECORD_PREFIX + each.getId(), Json.toText(each)));
+        .forEach(
+            each -> writes.put(CatalogueIndex.RECORD_PREFIX + each.getId(), Json.toText(each)));
     for (List<String> keys : Iterables.partition(writes.keySet(), KEYS_PER_TRANSACTION)) {
       store.runTransaction(draft -> {
         if (draft.getValue(CatalogueIndex.HEAD_KEY) == null) {

@@ -2,7 +2,6 @@ package com.sowatch.tracker.control;
 
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
-import com.sowatch.admin.TitleRegistration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;

@@ -5,7 +5,6 @@ import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.DivergenceSelection;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
-import com.sowatch.admin.TitleRegistration;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
@@ -118,7 +117,8 @@ public final class Divergence {
     ControlStore.Draft draft = edit.getDraft();
     List<DivergedTitle> titles = new ArrayList<>();
     int recordCount = 0;
-    for (List<DivergedRecord> records : groupByName(each -> isSelected(each, selection, isImport))) {
+    for (List<DivergedRecord> records :
+        groupByName(each -> isSelected(each, selection, isImport))) {
       for (DivergedRecord record : records) {
         // A late request must not decide about a later report.
         guard.checkData(draft, "the divergence", draft.getEntry(record.formatKey()).revision());
@@ -189,7 +189,8 @@ public final class Divergence {
         Objects.requireNonNullElse(stored, reported).withFollower(report.followerId());
     if (updated.withdrawalSequence() == 0
         && (report.withdrawnNames().contains(name)
-            || known.stream().anyMatch(each -> each.isPending() && each.withdrawalSequence() > 0))) {
+            || known.stream()
+                .anyMatch(each -> each.isPending() && each.withdrawalSequence() > 0))) {
       updated = updated.withWithdrawal(edit.getSequence());
     }
     if (!updated.equals(stored)) {
@@ -209,7 +210,7 @@ public final class Divergence {
             own.getId() == record.getId() || !signed.writeIds().isEmpty()
                 ? own.toUnsigned().includes(signed)
                 : edit.readValue(RENUMBERED_PREFIX + own.getId()) != null
- && record.hasEqualContent(own.record())
+                    && record.hasEqualContent(own.record())
                     && !record.isNewerThan(own.record()));
   }
 }

@@ -40,7 +40,9 @@ public final class FeatureVersion {
             .formatted(nodeIds);
   }
 
-  /** Completes the upgrade, unless that is done; throws {@link ReplicationException} if it cannot. */
+  /**
+   * Completes the upgrade, unless that is done; throws {@link ReplicationException} if it cannot.
+   */
   public void completeUpgrade() throws InterruptedException {
     if (!CatalogueMigration.isComplete(store)) {
       store.confirmCopy();

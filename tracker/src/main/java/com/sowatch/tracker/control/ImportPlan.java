@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The decision about one name's diverged records. They are adopted whole if only their history has
- * written to the name since it forked. Otherwise the trackers' records stay, with the withdrawals of
- * both histories.
+ * written to the name since it forked. Otherwise the trackers' records stay, with the withdrawals
+ * of both histories.
  */
 final class ImportPlan {
   private final CatalogueEdit edit;
@@ -140,7 +140,8 @@ final class ImportPlan {
     TitleRecord current = edit.findCurrentRecord(name);
     return current != null
         && current.hasEqualContent(record)
-        && latest.stream().noneMatch(each -> each.signed().record().entry().equals(current.entry()));
+        && latest.stream()
+            .noneMatch(each -> each.signed().record().entry().equals(current.entry()));
   }
 
   /** Without write ids only the clocks order two records, which must not end a withdrawal. */

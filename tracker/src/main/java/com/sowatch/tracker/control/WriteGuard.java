@@ -1,10 +1,10 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.replication.ReplicationException;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Json;
+import com.sowatch.replication.ReplicationException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.Stream;

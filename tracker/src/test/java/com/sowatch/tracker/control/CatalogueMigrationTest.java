@@ -46,7 +46,8 @@ class CatalogueMigrationTest {
     writeRecord(createRecord("undone", 1, AVAILABLE, 500));
     assertThat(node.readStates("film")).containsExactly(AVAILABLE);
     ShardPolicy policy = ShardPolicy.DEFAULT.withCopyBudgetPercent(7);
-    group.writeValue(ControlPlane.POLICY_KEY, Json.toText(policy.withWithdrawnTitleIds(Set.of(0, 1))));
+    group.writeValue(
+        ControlPlane.POLICY_KEY, Json.toText(policy.withWithdrawnTitleIds(Set.of(0, 1))));
     group.writeValue("titles/publication/0", "{}");
     assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
     List<TitleRecord> records = node.catalogue.listRecords();

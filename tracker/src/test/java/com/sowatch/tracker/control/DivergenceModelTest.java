@@ -119,7 +119,8 @@ class DivergenceModelTest {
     TitleRecord record = node.catalogue.findRecord(lost.record().getId());
     return record != null
         && record.entry().equals(lost.record().entry())
-        && (record.state() == DELETED || record.withVersion(0).equals(lost.record().withVersion(0)));
+        && (record.state() == DELETED
+            || record.withVersion(0).equals(lost.record().withVersion(0)));
   }
 
   private void resolveTitles(boolean isImport) throws InterruptedException {
@@ -143,7 +144,10 @@ class DivergenceModelTest {
     all.addAll(isImport ? pending : List.of());
     for (SignedTitleRecord each : all) {
       TitleRecord record = each.record();
-      if (record.isCurrent() && !record.isAvailable() && !hasSuccessor(each, all) && !isDeleted(each)) {
+      if (record.isCurrent()
+          && !record.isAvailable()
+          && !hasSuccessor(each, all)
+          && !isDeleted(each)) {
         assertThat(node.catalogue.listRecords(record.entry().name()))
             .as("lost withdrawal: %s", each)
             .noneMatch(title -> title.isCurrent() && title.isAvailable());
@@ -170,7 +174,8 @@ class DivergenceModelTest {
 
   private boolean hasSuccessor(SignedTitleRecord signed, List<SignedTitleRecord> others) {
     return others.stream()
-        .anyMatch(other -> !toKey(other).equals(toKey(signed)) && getHistory(other).contains(toKey(signed)));
+        .anyMatch(other ->
+            !toKey(other).equals(toKey(signed)) && getHistory(other).contains(toKey(signed)));
   }
 
   /** Restores skip ids, so they are few. */

@@ -206,7 +206,10 @@ class DivergenceTest {
       node.divergence.recordReport(new DivergenceReport("server-1", batch, Set.of()), signer);
     }
 
-    assertThat(importAll()).hasSize(2_100).filteredOn(each -> !each.conflicts().isEmpty()).hasSize(1);
+    assertThat(importAll())
+        .hasSize(2_100)
+        .filteredOn(each -> !each.conflicts().isEmpty())
+        .hasSize(1);
     assertThat(node.catalogue.listRecords()).hasSize(2_101);
     assertThat(node.catalogue.findTitle("episode")).isEqualTo(episode);
   }
@@ -289,7 +292,8 @@ class DivergenceTest {
     node.publishTitle("film", 1);
     server.pollNode(node);
 
-    assertThat(importAll().getFirst().commands()).containsExactly("sowatch title delete film", UNDO);
+    assertThat(importAll().getFirst().commands())
+        .containsExactly("sowatch title delete film", UNDO);
     assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
   }
 

@@ -1,14 +1,14 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.protocol.auth.DocumentSigner;
-import com.sowatch.admin.SignedTitleRecord;
-import com.sowatch.admin.DivergenceSelection;
-import com.sowatch.admin.DivergedTitle;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.DivergedTitle;
+import com.sowatch.admin.DivergenceSelection;
+import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.protocol.Json;
+import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.replication.Messenger;
 import com.sowatch.replication.ReplicationException;
 import java.io.IOException;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.Json;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
@@ -23,18 +25,28 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Timeout(180)
 @Execution(ExecutionMode.CONCURRENT)
-class ReturnQueueTest {
+class ReportQueueTest {
+  /** Lacks its last byte. */
+  private static final String REPORT_START =
+      """
+      {"follower_id": "test", "withdrawn_names": [], "records": [{"signature": "", "record": %s}]\
+      """
+          .formatted(
+              Json.toText(
+                  TitleRecord.fromEntry(
+                      ControlFailureTest.createRegistration("film").createEntry(0))));
+
   @Test
-  void trackerReadsAtMost16ReturnedBatchesAtOnce(@TempDir Path directory) throws Exception {
+  void trackerReadsAtMost16ReportsAtOnce(@TempDir Path directory) throws Exception {
     try (var single = new SingleTracker(directory, false);
         var resources = Closer.create()) {
       List<Socket> incomplete = new ArrayList<>();
       for (int index = 0; index < 16; index++) {
-        incomplete.add(resources.register(sendBatch(single, "[")));
+        incomplete.add(resources.register(sendBatch(single, REPORT_START)));
       }
       Socket queued = awaitQueuedRequest(single, resources);
 
-      incomplete.getFirst().getOutputStream().write(']');
+      incomplete.getFirst().getOutputStream().write('}');
 
       queued.setSoTimeout(30_000);
       assertThat(queued.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
@@ -42,11 +54,11 @@ class ReturnQueueTest {
   }
 
   @Test
-  void pausedFollowersDoNotBlockAnothersReturn(@TempDir Path directory) throws Exception {
+  void pausedFollowersDoNotBlockAnothersReport(@TempDir Path directory) throws Exception {
     try (var single = new SingleTracker(directory, false);
         var resources = Closer.create()) {
       for (int index = 0; index < 16; index++) {
-        resources.register(sendBatch(single, "["));
+        resources.register(sendBatch(single, REPORT_START));
       }
 
       Socket queued = awaitQueuedRequest(single, resources);
@@ -62,7 +74,7 @@ class ReturnQueueTest {
     await()
         .atMost(Duration.ofSeconds(15))
         .untilAsserted(() -> {
-          sockets.add(resources.register(sendBatch(single, "[]")));
+          sockets.add(resources.register(sendBatch(single, REPORT_START + "}")));
           sockets.getLast().setSoTimeout(2_000);
           assertThatThrownBy(() -> sockets.getLast().getInputStream().read())
               .isInstanceOf(SocketTimeoutException.class);
@@ -70,20 +82,22 @@ class ReturnQueueTest {
     return sockets.getLast();
   }
 
-  /** Announces a body of two bytes, and sends {@code body}. */
+  /** Announces a whole report, and sends {@code body}. */
   private static Socket sendBatch(SingleTracker single, String body) throws IOException {
     URI url = single.settings.urls().getFirst();
     String request =
         """
-        POST /v1/catalogue/records HTTP/1.1\r
+        POST /v1/catalogue/diverged-records HTTP/1.1\r
         Host: localhost\r
         Authorization: Bearer %s\r
-        Content-Length: 2\r
+        Content-Length: %d\r
         \r
         %s\
         """
             .formatted(
-                Files.readString(single.directory.resolve("operator.credential")).strip(), body);
+                Files.readString(single.directory.resolve("operator.credential")).strip(),
+                REPORT_START.length() + 1,
+                body);
     var socket = new Socket(url.getHost(), url.getPort());
     socket.getOutputStream().write(request.getBytes(US_ASCII));
     return socket;
