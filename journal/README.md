@@ -69,6 +69,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Binding passes and tickets to content](pass-binding.md)
 - [Withdrawal, restore, and a catalogue of 40,000 titles](title-lifecycle.md)
 - [Backup and restore](restore.md)
+- [What a follower does with writes that the trackers lack](follower-copies.md)
 - [Data that a release stored](frozen-data.md)
 - [Seeing the servers](server-fleet.md)
 - [The HTTP listeners move to Netty](http-server.md)
@@ -113,7 +114,6 @@ One file for each design decision: the problem, every option with its numbers, a
 
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
 - [control-1: emptied founders found a second cluster](bugs/control-1.md)
-- [history-8: a drill's deletion destroys a file of a production cluster that was itself restored](bugs/history-8.md)
 - [K7: rolled-back or empty trackers can reuse a title id](bugs/K7.md)
 - [K8: a restore can give lower routing and map versions than clients hold](bugs/K8.md)
 - [K12: a restart beside a dead voter stops the group](bugs/K12.md)
@@ -132,7 +132,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
-- [probe-5: a cut-off account service misses an undo if the server that knew the withdrawal dies](bugs/probe-5.md)
 - [repeated-growth: the shards' shares exceed the heap after `shard grow`](bugs/repeated-growth.md)
 - [retained-5: two losses misorder an old tracker's publication](bugs/retained-5.md)
 - [reuse-2: a replaced title with a reused id stays outside the catalogue](bugs/reuse-2.md)
@@ -295,6 +294,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [history-5: writes-5 remained with `publish --each`](bugs/history-5.md)
 - [history-6: returned records undo a `publish` of the backup's own content](bugs/history-6.md)
 - [history-7: `publish --replace` after a restore erased a withdrawal that was returned later](bugs/history-7.md)
+- [history-8: a drill's deletion destroys a file of a production cluster that was itself restored](bugs/history-8.md)
 - [history-9: after a restore, a replaced title is never deleted](bugs/history-9.md)
 - [https-outage: HTTPS viewers hide a tracker that gets no datagrams](bugs/https-outage.md)
 - [hung-successor: one hung file keeps all replaced titles of a server from expiring](bugs/hung-successor.md)
@@ -449,6 +449,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [probe-2: a renewal failed for a group that gave no access](bugs/probe-2.md)
 - [probe-3: the withdrawal probe missed the one server of nine that knew](bugs/probe-3.md)
 - [probe-4: after a slow response, a dead pooled connection failed `openTitle`](bugs/probe-4.md)
+- [probe-5: a cut-off account service misses an undo if the server that knew the withdrawal dies](bugs/probe-5.md)
 - [probe-6: after one restart of the live server, retired ones hid a withdrawal again](bugs/probe-6.md)
 - [quorum-1: a forced recovery keeps lost trackers as members](bugs/quorum-1.md)
 - [quorum-2: a slow link blocks `node drain`](bugs/quorum-2.md)

@@ -1,6 +1,6 @@
 # history-8: a drill's deletion destroys a file of a production cluster that was itself restored
 
-Status: open
+Status: fixed
 
 Found by a model testing histories of restores. It is what [delivery-5](delivery-5.md) leaves. A drill has production's keys and `cluster_id`, a title is deleted there, and its server later joins production. If production is empty then, or was restored later than a day before the drill, it accepts the deletion, and its servers delete the file.
 
@@ -19,3 +19,5 @@ A third model examined the only evidence that the argument leaves out: productio
 **What to do.** Give a drill its own `cluster_id` ([catalogue-15](catalogue-15.md)), or delete its servers' `.catalogue-ID.gz` before they join production.
 
 **Test.** `ReturnedRecordsTest.drillsDeletionDoesNotReachAProductionClusterThatWasRestoredLater`. Its steps are also those of a real restore, so a fix must add a step that marks the drill.
+
+**Fixed by asking.** The argument above shows that only the operator knows, so the operator now decides. The drill's records are [diverged](../follower-copies.md): trackers store them, apply none, and show what an import would do. Until a discard, catalogue writes are refused, and the drill's own server refuses the title. No file is deleted, so the 7-day retention is gone; files that it has renamed are never removed. `TitleSynchronizerTest.drillsDeletionDestroysNoFileOfProduction` and `DivergedRecordsTest.lostWriteIsReportedAndBindsUntilItIsDiscarded` replace the tests above.

@@ -13,3 +13,5 @@ Found by a model that tried to break the renumbering of [K7](K7.md). The viewer 
 **Cost.** Meanwhile, each viewer of the title that kept the id asks the account service every 30 to 40 s. Without an account service, a viewer of the original id stops only when its pass expires.
 
 **Test.** `ReusedNameTest.withdrawalCoversTheOriginalIdOfARenumberedTitle` reads through a viewer, and fails without the flag.
+
+**Cause removed.** Titles are no longer renumbered, and a pass [names its content](../pass-binding.md), so the replies for another title under the id no longer confirm it. Until the operator decides, a server enforces the withdrawal on the file with that digest, and not on the id. `DivergedRecordsTest.withdrawalUnderAReusedIdStopsOnlyItsOwnContent` fails if the follower drops the lost record.

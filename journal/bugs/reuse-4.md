@@ -13,3 +13,5 @@ Found by a model that tried to break the renumbering of [K7](K7.md). The title w
 **Cost.** The title is still missing for those 5 minutes. After them, a backup from before the collision is refused with 409, and needs new empty trackers.
 
 **Test.** `ReturnedRecordsTest.titleThatKeptAReusedIdReturnsAfterASecondLoss` fails without the timeout. As an expected failure, it had asserted a return at once; it now asserts none before 300 s, and one at 300 s.
+
+**Cause removed.** Followers return nothing, so they withhold nothing, and `RestoreTimer` is deleted. Both titles of the id play and are [reported](../follower-copies.md) at once after each loss: `DivergedRecordsTest.bothTitlesOfAReusedIdPlayAndAreReportedAfterEachLoss` replaces the test above.

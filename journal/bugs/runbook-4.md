@@ -13,3 +13,5 @@ Found by a model that followed the runbook. A server that had missed a replaceme
 **Limit.** Until a follower that saw the replacement is back, nothing that runs knows of it. A backup from between a successor's registration and its first location needs one of that title's servers.
 
 **Test.** `ServerOperationTest.restoredNameDoesNotReturnToAReplacedTitle` fails without the fix.
+
+**Since the merging was removed.** An account service with the lost replacement keeps giving the name to the successor, and reports it as [diverged](../follower-copies.md); an import makes it the trackers' title again. `LocationOutageTest.nameKeepsADivergedSuccessorUntilItIsDiscarded` fails if the service asks by name. The limit stays and cannot be removed: while every process that saw the replacement is down, the running ones are in the same state as if it had never happened.

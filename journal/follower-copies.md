@@ -1,0 +1,48 @@
+# What a follower does with writes that the trackers lack
+
+## The problem
+
+Servers and account services (followers) returned every record that the trackers lacked, and the trackers merged it by wall clocks. The follower alone had holds by epoch, ambiguous ids, a restore timer, former ids and a 7-day retention of files.
+Each was added for one find, and [history-8](bugs/history-8.md) proves that no rule can be right: a drill's deletion and a lost real one are the same bytes.
+
+## The design
+
+`CatalogueCopy` has the trackers' records verbatim. When they send a snapshot because they do not know the follower's position, each own record that the snapshot does not include becomes *diverged*. Such a record never changes. It is stored, enforced and reported until the trackers call it resolved.
+`EffectiveRecords` computes what plays from both sets, and nothing of that is ever written back.
+
+| Option | Result |
+|---|---|
+| Freeze the whole copy, and stop following | The first plan. The follower must still learn later withdrawals, so it needs a second copy, and a third after another loss. Copies of earlier releases have no position, so records must be compared anyway |
+| Follow always, and keep a list of frozen copies | Not built. Each needs its own verdict, also for a follower that is two writes behind the imported one |
+| Follow always, and keep the differing records | Chosen. It is also the earlier releases' file format: their `inactive_records` are diverged records, with no migration |
+
+## Rules, and the case behind each
+
+- **Files follow the trackers' records, and delivery follows both sets.** A diverged deletion stops a title and removes no file.
+- **No server deletes or replaces a file while any follower has diverged.** The trackers' deletion may concern a title that the other history still needs. Copying a missing title goes on.
+- **A withdrawal binds the name.** Otherwise a rollback followed by `publish --replace` would undo it, and a withdrawal after a rollback would miss the lost successor.
+- **A deletion binds the name in one direction only.** The trackers' deletion stops older diverged titles of its name. The reverse rule would stop a title that the operator has just published on the restored trackers, since a name's first title has version 0.
+- **An id can name two titles.** A server picks the record by its file's digest, and an account service by the name. The server reports the id only if the trackers' title is that content or they have none.
+- **A resolved record is dropped only after one more poll.** An import can commit between a poll and its report. Dropping the record at once let a withdrawn title play until the next poll.
+- **A report takes at most 2,000 records between two polls,** so that 40,000 lost titles delay no withdrawal. It is repeated whenever the trackers say that nothing has diverged, and at intervals, since a rollback can lose it without changing the position.
+- **Versions never lift a diverged refusal,** in the datagram fallback or in an account service's [probe](bugs/probe-5.md).
+- **A follower stays ready.** Failing `/readyz` would take it from viewers exactly when it may be the only one with a title.
+- **An unreadable copy is renamed, not overwritten.** It may be the only one of a lost write.
+
+## Files
+
+A title that is not imported leaves a file under an id that trackers may assign again. Left there, it blocks `publish` and still answers old passes, so it is renamed to `.discarded`. The list of such titles is stored with the removal of the record, so a crash in between loses nothing.
+Renaming every file that no record names was rejected: `publish` and `rsync` put files there before a poll brings their records.
+
+One rule replaces the former ids of renumbered titles: a title without a file takes an unused file with its digest. That covers dc6fd203's renumbering on a server that was down, its `.deleted` and `.quarantined` files, and a discarded title that is published again, which the other servers then need not copy.
+A file that another cluster's record names is left alone, since a deletion here would destroy it.
+
+## Limits
+
+- Trackers and peers do not enforce a diverged withdrawal, or a drill's server could stop production's title. An account service that never saw it issues passes; servers that saw it refuse them, but peers with cached pieces do not.
+- An account service finds the servers of a diverged title whose id was reused only in its stored locations.
+
+## Tests
+
+`DivergedRecordsTest` replaces `ReturnedRecordsTest`, with the same faults: drills, lost withdrawals and deletions, removed keys, reused ids, repeated losses and stale trackers. When the follower was changed to drop what a snapshot lacks, 20 of the 46 cases there, in `TitleSynchronizerTest` and in `LocationOutageTest` failed.
+The second poll, the pause of deletions and the rule for versions each have a test that failed without them.
