@@ -50,4 +50,4 @@ def check_title_after_pause():
     )
 
 
-run_test(check_title_after_pause, seconds=100, cores=0.5)
+run_test(check_title_after_pause, seconds=100)

@@ -54,4 +54,4 @@ def check_titles_during_outage():
     return refused_count == 0, f"{refused_count} of {len(NAMES)} titles cannot be opened"
 
 
-run_test(check_titles_during_outage, seconds=90, cores=0.5)
+run_test(check_titles_during_outage, seconds=90)

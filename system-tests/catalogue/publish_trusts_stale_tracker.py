@@ -57,4 +57,4 @@ def check_publishes_during_partition():
     return lost_count == 0, f"{lost_count} of 2 publishes exited with 0 and had no effect"
 
 
-run_test(check_publishes_during_partition, seconds=100, cores=0.5)
+run_test(check_publishes_during_partition, seconds=100)

@@ -69,4 +69,4 @@ def check_listed_servers():
     )
 
 
-run_test(check_listed_servers, seconds=90, cores=0.5)
+run_test(check_listed_servers, seconds=90)

@@ -70,7 +70,7 @@ def check_withdrawal_during_partition():
             f" {voter_ids[f'shard-{shard_id}']}"
         )
     play_pieces(range(8, 14))
-    cluster.run_sowatch("policy", "withdraw-title", name)
+    cluster.run_sowatch("policy", "withdraw-title", name, "--wait", 0)
     log_message(
         f"pieces that each viewer delivered in the first 64 s: {play_pieces(range(14, 34))}"
     )

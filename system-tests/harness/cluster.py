@@ -167,7 +167,7 @@ class Cluster:
             wait_until(tracker.is_alive, f"the admin API of {tracker.name}", 120)
         if has_init_command:
             options = ["--from", backup] if backup else []
-            return self.run_sowatch("cluster", "init", *options, check=check)
+            return self.run_sowatch("cluster", "init", "--timeout", 120, *options, check=check)
         # The previous release founds a cluster by itself.
         self.wait_until_ready()
         return self.run_sowatch("restore", backup, "--yes", check=check) if backup else None

@@ -39,4 +39,4 @@ def check_pushes():
     )
 
 
-run_test(check_pushes, seconds=50, cores=0.5)
+run_test(check_pushes, seconds=50)

@@ -50,4 +50,4 @@ def check_policy():
     return not names, figure
 
 
-run_test(check_policy, seconds=100, cores=0.5)
+run_test(check_policy, seconds=100)

@@ -57,4 +57,4 @@ def check_prefixes():
     return not lost_prefixes, figure
 
 
-run_test(check_prefixes, seconds=50, cores=0.5)
+run_test(check_prefixes, seconds=50)

@@ -78,4 +78,4 @@ def check_titles_stay_stopped():
     return not playing_names and is_reported and file_count == expected_file_count, figure
 
 
-run_test(check_titles_stay_stopped, seconds=210, cores=0.5)
+run_test(check_titles_stay_stopped, seconds=210)
