@@ -37,6 +37,9 @@ public final class TitleRenamer {
    */
   public void discardFile(CatalogueEntry entry, boolean isShared) throws IOException {
     TitlePath title = TitlePath.fromEntry(directory, entry);
+    if (Files.notExists(title.path())) {
+      return;
+    }
     String prefix =
         title.path().getFileName()
             + "."
