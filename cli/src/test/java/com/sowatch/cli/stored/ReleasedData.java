@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 public final class ReleasedData {
   static final Path ARCHIVE = Path.of("src/test/resources/released-0.1/data.zip");
   static final Path SECOND_ARCHIVE = Path.of("src/test/resources/released-ec8b68cd/data.zip");
+  static final Path THIRD_ARCHIVE = Path.of("src/test/resources/released-dc6fd203/data.zip");
 
   private ReleasedData() {}
 

@@ -107,7 +107,8 @@ public final class AccountService implements AutoCloseable {
     http =
         resources.push(
             new HttpService(config.listenAddress().toSocketAddress(), config.tls(), _ -> null));
-    var metrics = new AccountMetrics(trackers, admin.getClock(), catalogue, config.tls(), config.healthTls());
+    var metrics =
+        new AccountMetrics(trackers, admin.getClock(), catalogue, config.tls(), config.healthTls());
     http.addRoute(
         "POST",
         "/v1/credentials",
