@@ -36,4 +36,4 @@ def check_final_seek():
     return delay_s <= 4, f"seek after 5 closed requests: {delay_s:.1f} s; expected at most 4 s"
 
 
-run_test(check_final_seek, seconds=30, cores=0.5)
+run_test(check_final_seek, seconds=30)

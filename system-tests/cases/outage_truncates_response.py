@@ -36,4 +36,4 @@ def check_response_after_outage():
     return received == content, figure
 
 
-run_test(check_response_after_outage, seconds=95, cores=0.5)
+run_test(check_response_after_outage, seconds=95)

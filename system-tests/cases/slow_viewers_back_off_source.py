@@ -66,4 +66,4 @@ def check_peer_rank():
     return absent_count == 0, f"at 3 Mbit/s, {absent_count} rankings lacked the peer; expected 0"
 
 
-run_test(check_peer_rank, seconds=100)
+run_test(check_peer_rank, seconds=100, cores=2)

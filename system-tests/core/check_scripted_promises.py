@@ -255,4 +255,4 @@ def check_promises():
     return held_count == len(results), f"{held_count} of {len(results)} checks hold"
 
 
-run_test(check_promises, seconds=370)
+run_test(check_promises, seconds=370, cores=3)

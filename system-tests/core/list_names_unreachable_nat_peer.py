@@ -71,4 +71,4 @@ def check_lists():
     )
 
 
-run_test(check_lists, seconds=70, cores=0.5)
+run_test(check_lists, seconds=70)

@@ -91,4 +91,4 @@ def check_copier_heartbeat():
     )
 
 
-run_test(check_copier_heartbeat, seconds=100, cores=0.5)
+run_test(check_copier_heartbeat, seconds=100)
