@@ -126,6 +126,17 @@ paths:
           description: OK
           content: {application/zip: {schema: {type: string, format: binary}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/backup/confirmation:
+    put:
+      summary: Record that a backup has been stored, for the alert on old backups. Returns the Unix time.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: integer}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/founding:
     post:
       summary: Found a cluster on empty seeds. Until then they answer 503 on every route that is not public.

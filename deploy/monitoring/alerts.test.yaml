@@ -89,3 +89,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: b, listener: public}
             exp_annotations: {summary: The public certificate of b expires within 30 days.}
+  - name: hourly backups that stop after the third, beside an empty tracker
+    interval: 1m
+    input_series:
+      - {series: 'sowatch_tracker_last_backup_timestamp_seconds{instance="a"}', values: 0x64 3900x59 7500x59 11100x300}
+      - {series: 'sowatch_tracker_last_backup_timestamp_seconds{instance="b"}', values: 0x480}
+    alert_rule_test:
+      - {eval_time: 6h, alertname: SowatchBackupIsOld}
+      - eval_time: 6h10m
+        alertname: SowatchBackupIsOld
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: Backups have stopped. The policy and the maps have no other copy outside the trackers.}

@@ -20,6 +20,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A replica on {{ $labels.instance }} is out of service. `sowatch status` gives the cause."
+      - alert: SowatchNotInitialized
+        expr: max(sowatch_tracker_initialized) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Every tracker that answers is empty. Start one that has data, or run `sowatch cluster init --from BACKUP`."
+      - alert: SowatchOtherFounding
+        expr: max(sowatch_tracker_other_founding_nodes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Trackers of two foundings are in contact, so admin writes are refused. `sowatch status` names them."
+      - alert: SowatchDivergedCopy
+        expr: sowatch_tracker_diverged_copies > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has writes that the cluster has lost. `sowatch status` names the directory."
+      # A new cluster has no backup until the timer's first run.
+      - alert: SowatchBackupIsOld
+        expr: time() - max(sowatch_tracker_last_backup_timestamp_seconds) > 3600
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "Backups have stopped. The policy and the maps have no other copy outside the trackers."
       - alert: SowatchGroupHasNoLeader
         expr: max by (group) (sowatch_tracker_group_is_leader) == 0
         for: 30s

@@ -6,7 +6,10 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.http.IdleWatchdog;
+import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.FileMoves;
+import com.sowatch.tracker.admin.BackupArchive;
+import com.sowatch.tracker.admin.BackupRoutes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -15,52 +18,131 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Downloads a backup. */
 @Command(
     name = "backup",
     description = "Save the catalogue, the policy and the maps to a file. It has no keys.")
 public final class BackupCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FILE", description = "The ZIP archive to create.")
-  Path file = Path.of("");
+  private static final int DEFAULT_DAY_COUNT = 30;
+
+  @ArgGroup(multiplicity = "1")
+  Target target = new Target();
 
   @Mixin final AdminOptions admin = new AdminOptions();
   @Mixin final OutputOptions output = new OutputOptions();
+
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  @Spec
+  CommandSpec spec;
+
+  static final class Target {
+    @Parameters(paramLabel = "FILE", description = "The ZIP archive to create.")
+    @Nullable Path file;
+
+    @ArgGroup(exclusive = false)
+    @Nullable Series series;
+  }
+
+  static final class Series {
+    @Option(
+        names = "--directory",
+        required = true,
+        paramLabel = "DIRECTORY",
+        description = "Name the file by the time, and delete old backups of this cluster there.")
+    Path directory = Path.of("");
+
+    @Option(
+        names = "--keep-days",
+        paramLabel = "N",
+        description = "Keep the last 24 backups, and one for each of N days. Default: 30.")
+    int dayCount = DEFAULT_DAY_COUNT;
+  }
 
   private record Result(String file, long byteCount) {}
 
   @Override
   public Integer call() throws IOException {
-    // A backup of an emptied cluster must never replace the last good one.
-    if (Files.exists(file)) {
-      throw new FileAlreadyExistsException(file.toString());
-    }
-    // Only its owner can read a temporary file. A subscription may hold a password.
-    Path partialFile =
-        Files.createTempFile(
-            requireNonNull(file.toAbsolutePath().getParent()).toRealPath(), ".backup", ".tmp");
-    try (AdminClient client = admin.createClient();
-        InputStream body =
-            client
-                .sendRequest("/v1/backup", request -> request.timeout(IdleWatchdog.DEFAULT_TIMEOUT))
-                .body();
-        FileChannel channel = FileChannel.open(partialFile, StandardOpenOption.WRITE)) {
-      long byteCount =
-          IdleWatchdog.guardInput(body, IdleWatchdog.DEFAULT_TIMEOUT)
-              .transferTo(Channels.newOutputStream(channel));
-      channel.force(true);
-      FileMoves.moveDurably(partialFile, file);
+    try (AdminClient client = admin.createClient()) {
+      Series series = target.series;
+      Path file =
+          series == null
+              ? saveFile(client, requireNonNull(target.file))
+              : saveInSeries(client, series);
+      long byteCount = Files.size(file);
       output.printResult(
           new Result(file.toString(), byteCount),
           "wrote %s (%d bytes). Keep a copy of the key file too: a backup has no keys"
               .formatted(file, byteCount));
+      confirmBackup(client);
+    }
+    return 0;
+  }
+
+  private static Path saveFile(AdminClient client, Path file) throws IOException {
+    // A backup of an emptied cluster must never replace the last good one.
+    checkAbsent(file);
+    return downloadBackup(client, requireNonNull(file.toAbsolutePath().getParent()), _ -> file);
+  }
+
+  private static Path saveInSeries(AdminClient client, Series series) throws IOException {
+    Arguments.checkRange("--keep-days", series.dayCount, 1, 36_500);
+    var directory = new BackupDirectory(series.directory);
+    Path file =
+        downloadBackup(client, series.directory, id -> directory.createName(Instant.now(), id));
+    directory.deleteOldBackups(file, series.dayCount);
+    return file;
+  }
+
+  /** {@code naming} returns the file's path for the backup's founding id. */
+  private static Path downloadBackup(
+      AdminClient client, Path directory, Function<String, Path> naming) throws IOException {
+    // Only its owner can read a temporary file. A subscription may hold a password.
+    Path partialFile = Files.createTempFile(directory.toRealPath(), ".backup", ".tmp");
+    try (InputStream body =
+            client
+                .sendRequest("/v1/backup", request -> request.timeout(IdleWatchdog.DEFAULT_TIMEOUT))
+                .body();
+        FileChannel channel = FileChannel.open(partialFile, StandardOpenOption.WRITE)) {
+      IdleWatchdog.guardInput(body, IdleWatchdog.DEFAULT_TIMEOUT)
+          .transferTo(Channels.newOutputStream(channel));
+      channel.force(true);
+      Path file = naming.apply(BackupArchive.readFoundingId(partialFile));
+      checkAbsent(file);
+      FileMoves.moveDurably(partialFile, file);
+      return file;
     } finally {
       Files.deleteIfExists(partialFile);
     }
-    return 0;
+  }
+
+  private static void checkAbsent(Path file) throws FileAlreadyExistsException {
+    if (Files.exists(file)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+  }
+
+  /** The backup is good even if the trackers refuse writes, as they do during an upgrade. */
+  private void confirmBackup(AdminClient client) {
+    try {
+      client.sendJson("PUT", BackupRoutes.CONFIRMATION_PATH, Map.of(), Long.class);
+    } catch (IOException e) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "warning: the trackers did not record the time of this backup: " + e.getMessage());
+    }
   }
 }

@@ -9,7 +9,9 @@ import com.sowatch.admin.AdminSettings;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
+import com.sowatch.protocol.Json;
 import com.sowatch.tracker.map.MapClient;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
@@ -181,6 +183,70 @@ class MembershipFaultTest {
     tracker.start();
 
     assertThat(cluster.waitUntilReady().nodes()).allMatch(node -> node.health().equals("ready"));
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void copyThatIsAheadOfRolledBackVotersIsSavedAndNotMerged() throws Exception {
+    addFourthTracker();
+    var runner = CommandRunner.forCluster(cluster);
+    var maps = new MapClient(cluster.getAdminClient());
+    MapWriteTest.pushMaps(maps, 50, false);
+    cluster.getTrackers().forEach(LocalTracker::kill);
+    for (LocalTracker tracker : cluster.getTrackers()) {
+      tracker.saveDisk();
+      tracker.start();
+    }
+    waitForTrackers(4);
+    long lostVersion = MapWriteTest.pushMaps(maps, 60, false);
+    for (int percent = 1; percent <= 20; percent++) {
+      runner.runCommand("policy", "copy-budget", percent);
+    }
+    LocalTracker ahead = cluster.getTracker(4);
+    cluster.waitForStatus(s -> s.nodes().stream().allMatch(n -> n.mapVersion() == lostVersion));
+    assertThat(readPolicy(ahead)).contains("copy_budget_percent=20");
+    ahead.stop();
+    List<LocalTracker> voters = cluster.getTrackers().subList(0, 3);
+    voters.forEach(LocalTracker::kill);
+    for (LocalTracker voter : voters) {
+      voter.restoreDisk();
+      voter.start();
+    }
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(() -> runner.runCommand("policy", "server-price", 7));
+
+    ahead.start();
+
+    cluster.waitForStatus(s ->
+        s.warnings().toString().contains("diverged-")
+            && s.nodes().stream().allMatch(node -> node.mapVersion() > lostVersion));
+    for (LocalTracker tracker : cluster.getTrackers()) {
+      assertThat(readPolicy(tracker)).contains("server_price=7", "copy_budget_percent=0");
+    }
+    assertThat(exportCosts(maps)).contains(":50").doesNotContain(":60");
+    cluster.getTrackers().forEach(LocalTracker::kill);
+    for (LocalTracker voter : voters) {
+      voter.emptyDisk();
+      voter.start();
+    }
+    try (var saved = Files.newDirectoryStream(ahead.getConfig().dataDirectory(), "diverged-*")) {
+      runner.runCommand("cluster", "init", "--from", saved.iterator().next());
+    }
+    assertThat(readPolicy(voters.getFirst())).contains("copy_budget_percent=20");
+    assertThat(exportCosts(maps)).contains(":60");
+  }
+
+  private String readPolicy(LocalTracker tracker) throws IOException {
+    try (AdminClient client = createClient(tracker)) {
+      return client.getJson("/v1/policy", Map.class).toString();
+    }
+  }
+
+  private String exportCosts(MapClient maps) throws IOException {
+    var costs = new ByteArrayOutputStream();
+    maps.exportMap("cost-map", maps.getStatus().active().version(), null, costs);
+    return Json.MAPPER.readTree(costs.toByteArray()).get("cost-map").toString();
   }
 
   private AdminClient createClient(LocalTracker tracker) throws IOException {

@@ -53,7 +53,11 @@ public final class DurableFiles {
 
   /** Makes the creation, renaming or deletion of {@code path} durable. */
   static void syncParent(Path path) throws IOException {
-    try (FileChannel directory = FileChannel.open(getParent(path))) {
+    syncDirectory(getParent(path));
+  }
+
+  public static void syncDirectory(Path path) throws IOException {
+    try (FileChannel directory = FileChannel.open(path)) {
       directory.force(true);
     }
   }

@@ -8,9 +8,12 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.ProviderNotFoundException;
 import java.nio.file.StandardCopyOption;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,6 +46,15 @@ public final class BackupArchive {
           Files.copy(file, zip);
         }
       }
+    }
+  }
+
+  /** Returns the id of the founding that {@code archive} is of, and throws if it is incomplete. */
+  public static String readFoundingId(Path archive) throws IOException {
+    try (FileSystem entries = FileSystems.newFileSystem(archive)) {
+      return new ControlBackup(entries.getPath(ControlBackup.FILE_NAME)).getFoundingId();
+    } catch (ProviderNotFoundException e) {
+      throw new IOException("the response is not a complete ZIP archive", e);
     }
   }
 

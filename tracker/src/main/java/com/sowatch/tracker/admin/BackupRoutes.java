@@ -12,6 +12,7 @@ import com.sowatch.http.HttpService;
 import com.sowatch.tracker.control.ClusterFounder;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.WriteHeaders;
 import com.sowatch.tracker.map.MapBackup;
 import com.sowatch.tracker.map.MapService;
@@ -30,6 +31,10 @@ import java.util.zip.ZipException;
 
 /** Takes backups, and founds a cluster, empty or from a backup. */
 public final class BackupRoutes {
+  public static final String CONFIRMATION_PATH = "/v1/backup/confirmation";
+
+  private static final String LAST_BACKUP_KEY = "control/last-backup";
+
   /** Routing versions must stay below 2^53. */
   private static final long MAX_TIME_MS = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
 
@@ -62,7 +67,25 @@ public final class BackupRoutes {
         Access.OPERATOR,
         maps.limitHandler(
             Routes.reportUnavailability(call -> call.sendJson(foundCluster(call))), 1));
+    Routes.addWriteRoute(
+        http, "PUT", CONFIRMATION_PATH, control.getStore(), (_, _) -> recordBackup());
     http.setPrecondition(this::checkMembership);
+  }
+
+  /** Returns the Unix time of the latest confirmation, or 0. */
+  static long findLastBackupSecond(ControlStore store) {
+    return Long.parseLong(Objects.requireNonNullElse(store.getValue(LAST_BACKUP_KEY), "0"));
+  }
+
+  /** Only the client knows that its file is complete and durable. No order of these matters. */
+  private long recordBackup() throws InterruptedException {
+    long nowSecond = Instant.now().getEpochSecond();
+    return control
+        .getStore()
+        .runTransaction(draft -> {
+          draft.putValue(LAST_BACKUP_KEY, Long.toString(nowSecond));
+          return nowSecond;
+        });
   }
 
   /** Without this, a request to an empty tracker would wait for a control leader. */

@@ -3,6 +3,7 @@ package com.sowatch.tracker.admin;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.NodeRpc;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -55,6 +56,12 @@ public final class NodeWarnings {
         warnings.add("the certificate of " + listener + ".tls is valid only until " + expiry);
       }
     });
+    for (Path directory : control.getStore().getDivergedCopies().listDirectories()) {
+      warnings.add(
+          directory
+              + " is a backup with writes that the cluster has lost; see the runbook, then move it"
+              + " away");
+    }
     // A tracker that joins learns the count only after its start.
     Layout layout = control.getLayout().getValue();
     if (configuredShardCount != null && !layout.acceptsShardCount(configuredShardCount)) {

@@ -82,6 +82,14 @@ final class TrackerMetrics {
         "other_founding_nodes",
         "Trackers of another founding that are in contact with this one.",
         report.otherFoundingNodeIds().size());
+    addGauge(
+        "diverged_copies",
+        "Saved copies of the control table with writes that the cluster has lost.",
+        control.getStore().getDivergedCopies().listDirectories().size());
+    addGauge(
+        "last_backup_timestamp_seconds",
+        "When `sowatch backup` last stored a file; 0 if it never has.",
+        BackupRoutes.findLastBackupSecond(control.getStore()));
     addGauge("map_version", "The newest map version that is loaded.", report.mapVersion());
     addGauge(
         "control_revision", "The revision of the control table's copy.", report.controlRevision());

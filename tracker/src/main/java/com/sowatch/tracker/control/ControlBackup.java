@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A control table from a backup, or from a tracker's data directory. */
@@ -39,6 +40,10 @@ public final class ControlBackup {
 
   public Map<String, String> getValues(String prefix) {
     return table.getValues(prefix);
+  }
+
+  public String getFoundingId() {
+    return Objects.toString(TermOpening.findFoundingId(table), "");
   }
 
   int countTitles() {

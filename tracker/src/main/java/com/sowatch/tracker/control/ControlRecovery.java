@@ -76,6 +76,10 @@ final class ControlRecovery {
         }
       }
     }
+    // Such a copy is not the table's future. Its tracker sets it aside once a leader is open.
+    if (recoveryId == null && TermOpening.hasDiverged(table, copy)) {
+      copy = table;
+    }
     server.openLeadership(copy, continuesCopy, recoveryId);
     Files.deleteIfExists(file);
   }

@@ -37,7 +37,15 @@ final class ControlServer {
   /** With {@code waitsForChange}, a leader that has nothing new holds the request for a while. */
   record FetchRequest(long afterRevision, boolean waitsForChange) {}
 
-  record FetchResponse(boolean isLeader, ControlTable.Page page) {}
+  /** {@code history} is that of the page's table; null from dc6fd203. */
+  record FetchResponse(boolean isLeader, ControlTable.Page page, @Nullable TermHistory history) {
+    static FetchResponse fromTable(boolean isLeader, ControlTable table, long afterRevision) {
+      synchronized (table) {
+        return new FetchResponse(
+            isLeader, table.readPage(afterRevision, PAGE_CHAR_COUNT), TermHistory.fromTable(table));
+      }
+    }
+  }
 
   /** {@code openTerm} is the last term in which {@link #openLeadership} completed. */
   private record Voter(ControlMachine machine, Replica replica, long openTerm) {
@@ -147,14 +155,14 @@ final class ControlServer {
     CompletableFuture<Boolean> change = requireNonNull(nextChange.get());
     Voter current = voter;
     if (current == null || !current.isOpen()) {
-      return new FetchResponse(false, copy.readPage(request.afterRevision, PAGE_CHAR_COUNT));
+      return FetchResponse.fromTable(false, copy, request.afterRevision);
     }
     ControlTable table = current.machine.getTable();
     if (request.waitsForChange && table.getRevision() <= request.afterRevision) {
       NodeRpc.awaitResult(
           change.copy().completeOnTimeout(false, LONG_POLL_MS, TimeUnit.MILLISECONDS));
     }
-    return new FetchResponse(true, table.readPage(request.afterRevision, PAGE_CHAR_COUNT));
+    return FetchResponse.fromTable(true, table, request.afterRevision);
   }
 
   private boolean handleCommit(Transaction transaction) throws InterruptedException {

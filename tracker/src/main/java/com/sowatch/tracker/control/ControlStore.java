@@ -1,5 +1,7 @@
 package com.sowatch.tracker.control;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationException;
 import java.io.IOException;
@@ -38,6 +40,7 @@ public final class ControlStore implements AutoCloseable {
   private final ColdStartDetector coldStartDetector;
   private final FeatureVersion featureVersion;
   private final ControlServer server;
+  private final DivergedCopies divergedCopies;
   private final Supplier<List<Integer>> contactIds;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final ReentrantLock writeLock = new ReentrantLock(true);
@@ -114,6 +117,8 @@ public final class ControlStore implements AutoCloseable {
     this.contactIds = contactIds;
     this.file.loadTable();
     server = new ControlServer(rpc, copy);
+    divergedCopies =
+        new DivergedCopies(requireNonNull(file.toAbsolutePath().getParent()), copy, rpc);
     tasks =
         List.of(
             new RepeatingTask("control-follower", RETRY_INTERVAL, this::followLeader),
@@ -235,6 +240,10 @@ public final class ControlStore implements AutoCloseable {
     return coldStartDetector;
   }
 
+  public DivergedCopies getDivergedCopies() {
+    return divergedCopies;
+  }
+
   ControlServer getServer() {
     return server;
   }
@@ -348,11 +357,21 @@ public final class ControlStore implements AutoCloseable {
 
   /** Adopts what {@code nodeId} has beyond the local copy, and returns whether that node leads. */
   boolean fetchChanges(int nodeId, boolean waitsForChange) throws InterruptedException {
-    long startRevision = copy.getRevision();
+    TermHistory own = TermHistory.fromTable(copy);
+    long startRevision = own.revision();
     ControlServer.FetchResponse response = fetchPage(nodeId, startRevision, waitsForChange);
     lastLeaderId = response.isLeader() ? nodeId : Replica.NO_LEADER;
     if (response.isLeader()) {
       contactIndex.set(0);
+    }
+    TermHistory other = response.history();
+    if (other != null && response.isLeader()) {
+      if (other.revision() < startRevision || other.divergesFrom(own)) {
+        divergedCopies.resolveDivergence(nodeId);
+        response = fetchPage(nodeId, startRevision, false);
+      }
+    } else if (other != null && other.divergesFrom(own)) {
+      return false;
     }
     ControlTable.Page page = response.page();
     if (page.tableRevision() <= startRevision) {

@@ -51,6 +51,11 @@ final class ControlTable {
     return revision;
   }
 
+  /** Exceeds {@link #getRevision} while a more recent copy is being adopted. */
+  synchronized long getLastWriteRevision() {
+    return entriesByRevision.isEmpty() ? 0 : entriesByRevision.last().revision;
+  }
+
   /** Returns the entry of {@code key}, with revision 0 if it was never written. */
   synchronized Entry getEntry(String key) {
     return entriesByKey.getOrDefault(key, new Entry(key, null, 0));

@@ -16,7 +16,7 @@ public final class RecoveryGuard {
   /** Returns the position of the latest copy on any running tracker. */
   public static long readBase(ControlPlane control) throws InterruptedException {
     var _ = new Operations(control).collectLatestView();
-    return TermHistory.computePosition(control.getStore().getCopy());
+    return TermHistory.fromTable(control.getStore().getCopy()).getPosition();
   }
 
   /** Returns the request check of {@link Operations#recoverQuorum}. */
@@ -29,7 +29,7 @@ public final class RecoveryGuard {
             new HttpError(
                 503, "the client has closed its connection, so it abandoned the request"));
       }
-      Long baseRevision = TermHistory.findRevision(store.getCopy(), base);
+      Long baseRevision = TermHistory.fromTable(store.getCopy()).findRevision(base);
       if (baseRevision == null || findConflictRevision(store) > baseRevision) {
         throw new UncheckedIOException(
             new HttpError(

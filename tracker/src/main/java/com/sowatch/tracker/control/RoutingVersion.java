@@ -37,7 +37,7 @@ final class RoutingVersion {
       return Map.of();
     }
     // The entries of an adopted copy may be newer than the table.
-    long revision = Math.max(table.getRevision(), table.readAll().entries().getLast().revision());
+    long revision = Math.max(table.getRevision(), table.getLastWriteRevision());
     long knownVersion = fromLayoutRevision(table, revision);
     long version =
         Math.clamp(

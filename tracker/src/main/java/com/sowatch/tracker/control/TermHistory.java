@@ -1,6 +1,7 @@
 package com.sowatch.tracker.control;
 
 import com.google.common.hash.Hashing;
+import com.sowatch.protocol.Json;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.List;
@@ -13,46 +14,44 @@ import org.jspecify.annotations.Nullable;
  * Converts between a table's revisions and its positions. Revisions repeat in another founding, and
  * after a rollback of all disks. Positions do not: each control leader's term numbers them from a
  * random start. See journal/write-headers.md.
+ *
+ * @param terms the latest ones, newest first
+ * @param revision the table's
  */
-final class TermHistory {
+record TermHistory(List<Term> terms, long revision) {
   /** Leaves room for any revision below 2^53, beyond which JSON has no exact numbers. */
-  static final long MAX_FIRST_POSITION = 1L << 52;
+  private static final long MAX_FIRST_POSITION = 1L << 52;
 
   private static final String KEY_PREFIX = "control/terms/";
   private static final int RETAINED_TERM_COUNT = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private record Term(long firstPosition, long firstRevision) {}
+  /** {@code previousRevision} is the last one of the earlier terms. */
+  record Term(long firstPosition, long firstRevision, long previousRevision) {}
 
-  private TermHistory() {}
+  /** The stored part of a term, whose first revision is that of the entry. */
+  private record Opening(long firstPosition, long previousRevision) {}
+
+  /** A table that an earlier release wrote has one term, from its founding. */
+  static TermHistory fromTable(ControlTable table) {
+    synchronized (table) {
+      List<Term> terms =
+          listEntries(table).stream()
+              .filter(entry -> entry.value() != null)
+              .map(TermHistory::parseTerm)
+              .toList();
+      if (terms.isEmpty()) {
+        ControlTable.Entry id = table.getEntry(TermOpening.FOUNDING_ID_KEY);
+        terms = List.of(new Term(hashText(Objects.toString(id.value())), id.revision(), 0));
+      }
+      return new TermHistory(terms, table.getRevision());
+    }
+  }
 
   /** Returns the write that begins a term. It replaces the oldest term. */
   static Map<String, String> planTerm(ControlTable table) {
-    return Map.of(
-        listEntries(table).getLast().key(), Long.toString(RANDOM.nextLong(MAX_FIRST_POSITION)));
-  }
-
-  /** Returns the position of the latest revision. */
-  static long computePosition(ControlTable table) {
-    synchronized (table) {
-      Term term = listTerms(table).getFirst();
-      return term.firstPosition + table.getRevision() - term.firstRevision;
-    }
-  }
-
-  /** Returns the revision at {@code position}, or null if no retained term has reached it. */
-  static @Nullable Long findRevision(ControlTable table, long position) {
-    synchronized (table) {
-      long lastRevision = table.getRevision();
-      for (Term term : listTerms(table)) {
-        long revision = term.firstRevision + position - term.firstPosition;
-        if (revision >= term.firstRevision && revision <= lastRevision) {
-          return revision;
-        }
-        lastRevision = term.firstRevision - 1;
-      }
-      return null;
-    }
+    var opening = new Opening(RANDOM.nextLong(MAX_FIRST_POSITION), table.getLastWriteRevision());
+    return Map.of(listEntries(table).getLast().key(), Json.toText(opening));
   }
 
   /** Returns a number below {@link #MAX_FIRST_POSITION} that identifies {@code text}. */
@@ -60,17 +59,39 @@ final class TermHistory {
     return Math.floorMod(Hashing.sha256().hashUnencodedChars(text).asLong(), MAX_FIRST_POSITION);
   }
 
-  /** Returns the newest first. A table that no term has numbered counts from its founding. */
-  private static List<Term> listTerms(ControlTable table) {
-    List<Term> terms =
-        listEntries(table).stream()
-            .filter(entry -> entry.value() != null)
-            .map(entry -> new Term(Long.parseLong(entry.value()), entry.revision()))
-            .toList();
-    ControlTable.Entry founding = table.getEntry(TermOpening.FOUNDING_ID_KEY);
-    return terms.isEmpty()
-        ? List.of(new Term(hashText(Objects.toString(founding.value())), founding.revision()))
-        : terms;
+  /** Returns the position of the latest revision. */
+  long getPosition() {
+    return terms.getFirst().firstPosition + revision - terms.getFirst().firstRevision;
+  }
+
+  /** Returns the revision at {@code position}, or null if no retained term has reached it. */
+  @Nullable Long findRevision(long position) {
+    long lastRevision = revision;
+    for (Term term : terms) {
+      long candidate = term.firstRevision + position - term.firstPosition;
+      if (candidate >= term.firstRevision && candidate <= lastRevision) {
+        return candidate;
+      }
+      lastRevision = term.previousRevision;
+    }
+    return null;
+  }
+
+  /** Returns whether each of the tables is known to have a write that the other lacks. */
+  boolean divergesFrom(TermHistory other) {
+    if (other.revision > revision) {
+      return other.divergesFrom(this);
+    }
+    Term oldest = terms.getLast();
+    // In the first releases, writes precede the founding id.
+    long untrackedRevision =
+        oldest.previousRevision == 0 ? oldest.firstRevision - 1 : oldest.previousRevision;
+    return other.revision > untrackedRevision && findRevision(other.getPosition()) == null;
+  }
+
+  private static Term parseTerm(ControlTable.Entry entry) {
+    Opening opening = Json.MAPPER.readValue(entry.value(), Opening.class);
+    return new Term(opening.firstPosition, entry.revision(), opening.previousRevision);
   }
 
   private static List<ControlTable.Entry> listEntries(ControlTable table) {

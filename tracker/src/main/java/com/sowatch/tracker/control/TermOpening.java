@@ -49,6 +49,12 @@ final class TermOpening {
     return table.getEntry(TERM_KEY).value() != null;
   }
 
+  /** A table that is adopting a copy has entries of both, and must go on. */
+  static boolean hasDiverged(ControlTable table, ControlTable copy) {
+    return readNumber(table, PENDING_EPOCH_KEY) == 0
+        && TermHistory.fromTable(table).divergesFrom(TermHistory.fromTable(copy));
+  }
+
   static boolean hasRecovery(ControlTable table, String recoveryId) {
     return table.getEntry(RECOVERY_PREFIX + recoveryId).value() != null;
   }

@@ -4,6 +4,8 @@ import com.google.common.primitives.Longs;
 import com.sowatch.admin.VersionTime;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.tracker.map.ControlMapCluster;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,14 +40,20 @@ public final class VersionTimes {
         && store.runTransaction(draft -> {
           String layout = draft.getValue(ControlPlane.LAYOUT_KEY);
           if (layout != null && time.timeMs() > computeTimeMs(store.getCopy(), draft::getValue)) {
-            draft.putValue(RETURNED_KEY, Long.toString(time.timeMs()));
-            RoutingVersion.planRestart(store.getCopy(), time.timeMs() + MARGIN_MS)
-                .forEach(draft::putValue);
+            planRaise(store.getCopy(), time.timeMs()).forEach(draft::putValue);
             draft.putValue(ControlPlane.LAYOUT_KEY, layout);
-            draft.putValue(ControlMapCluster.RENUMBERING_KEY, "");
           }
           return true;
         });
+  }
+
+  /** Returns the writes that, with one of the layout, raise both versions above {@code timeMs}. */
+  static Map<String, String> planRaise(ControlTable table, long timeMs) {
+    Map<String, String> writes =
+        new HashMap<>(RoutingVersion.planRestart(table, timeMs + MARGIN_MS));
+    writes.put(RETURNED_KEY, Long.toString(timeMs));
+    writes.put(ControlMapCluster.RENUMBERING_KEY, "");
+    return writes;
   }
 
   static VersionTime signTime(ControlStore store, DocumentSigner signer) {

@@ -41,7 +41,7 @@ public final class WriteGuard {
   /** Returns the number that a client sends as its base, after waiting as a write does. */
   public static long readBase(ControlStore store) throws InterruptedException {
     store.readLatestRevision();
-    return TermHistory.computePosition(store.getCopy());
+    return TermHistory.fromTable(store.getCopy()).getPosition();
   }
 
   /** Returns the guard of {@code call}; status 428 if it lacks a header. */
@@ -64,10 +64,10 @@ public final class WriteGuard {
 
   static WriteGuard fromHeaders(WriteHeaders headers, ControlStore store)
       throws HttpError, InterruptedException {
-    Long revision = TermHistory.findRevision(store.getCopy(), headers.base());
+    Long revision = TermHistory.fromTable(store.getCopy()).findRevision(headers.base());
     if (revision == null) {
       store.readLatestRevision();
-      revision = TermHistory.findRevision(store.getCopy(), headers.base());
+      revision = TermHistory.fromTable(store.getCopy()).findRevision(headers.base());
     }
     if (revision == null) {
       throw new HttpError(

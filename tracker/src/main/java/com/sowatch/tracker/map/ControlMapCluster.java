@@ -91,6 +91,11 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
   }
 
   @Override
+  public boolean isFollowingLeader() {
+    return plane.getStore().isFollowingLeader();
+  }
+
+  @Override
   public WriteGuard createGuard(HttpCall call) throws IOException {
     // Every change begins here. On a hung disk it would block, and the client try no other tracker.
     String diskProblem = plane.findDiskProblem();

@@ -60,6 +60,9 @@ public interface MapCluster {
   /** Returns whether a leader has confirmed the local replica since this tracker started. */
   boolean hasConfirmedLocalValues();
 
+  /** Returns whether the local replica is following a leader's changes now. */
+  boolean isFollowingLeader();
+
   WriteGuard createGuard(HttpCall call) throws IOException;
 
   /** See {@link ControlStore#runTransaction}. After status 503, the outcome is unknown. */

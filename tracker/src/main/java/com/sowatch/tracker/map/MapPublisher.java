@@ -229,7 +229,13 @@ final class MapPublisher {
   Map<String, String> stageFirstVersion(VersionInfo info, MapContent content, List<URI> peers)
       throws IOException, InterruptedException {
     stageOnMajority(info, null, content, peers);
-    return Map.of(HEAD_KEY, info.formatTag(), PREDECESSOR_PREFIX + info.version(), "0");
+    return Map.of(
+        HEAD_KEY,
+        info.formatTag(),
+        PREDECESSOR_PREFIX + info.version(),
+        "0",
+        COST_RULES_KEY,
+        Long.toString(info.version()));
   }
 
   private static HttpError createContentionError() {

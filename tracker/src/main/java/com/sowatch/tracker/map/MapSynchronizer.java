@@ -77,12 +77,16 @@ final class MapSynchronizer {
   }
 
   /**
-   * Asks one random peer for later versions, at once if the head is missing here and otherwise at
-   * intervals. A peer's active version is committed, so this also works without the control group.
+   * Asks one random peer for later versions: at once if the head is missing here, and at intervals
+   * without the control group. A peer's active version is committed.
    */
   void fetchUpdates() {
     String head = readLocalHead();
     boolean isHeadMissing = head != null && !replica.hasVersion(head);
+    // A version beyond a current head is from a history that the control group has lost.
+    if (!isHeadMissing && cluster.isFollowingLeader()) {
+      return;
+    }
     List<URI> peers = cluster.getPeerUrls();
     long intervalNs = isHeadMissing ? 0 : PROBE_INTERVAL_NS;
     if (receiver.isStagingNextVersion()) {

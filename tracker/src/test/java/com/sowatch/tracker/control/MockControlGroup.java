@@ -122,7 +122,7 @@ final class MockControlGroup implements AutoCloseable {
       if (name.equals(ControlServer.FETCH.name())) {
         long revision =
             Json.MAPPER.readValue(request, ControlServer.FetchRequest.class).afterRevision();
-        return new ControlServer.FetchResponse(true, table.readPage(revision, Long.MAX_VALUE));
+        return ControlServer.FetchResponse.fromTable(true, table, revision);
       }
       maxRequestBytes.accumulateAndGet(request.length, Math::max);
       Transaction transaction = Json.MAPPER.readValue(request, Transaction.class);

@@ -199,6 +199,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
+    public boolean isFollowingLeader() {
+      return false;
+    }
+
+    @Override
     public String findFoundingId() {
       return readLocalValues(FOUNDING_ID_KEY).get(FOUNDING_ID_KEY);
     }

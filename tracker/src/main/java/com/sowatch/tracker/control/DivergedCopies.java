@@ -1,0 +1,106 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.replication.ReplicationException;
+import com.sowatch.replication.storage.DurableFiles;
+import com.sowatch.tracker.map.MapBackup;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a copy whose writes the control group has lost and then written past, as when its disks are
+ * rolled back while this tracker is down. The two are never merged: the copy goes to a directory
+ * that is a backup, and a new epoch makes this tracker take the group's table whole. Thread-safe.
+ */
+public final class DivergedCopies {
+  private static final Logger LOG = LoggerFactory.getLogger(DivergedCopies.class);
+  private static final String NAME_PREFIX = "diverged-";
+
+  private final Path dataDirectory;
+  private final ControlTable copy;
+  private final NodeRpc rpc;
+  private long savedPosition = -1;
+
+  DivergedCopies(Path dataDirectory, ControlTable copy, NodeRpc rpc) {
+    this.dataDirectory = dataDirectory;
+    this.copy = copy;
+    this.rpc = rpc;
+  }
+
+  /** Returns the saved copies that the operator has not removed. */
+  public List<Path> listDirectories() {
+    try (Stream<Path> paths = Files.list(dataDirectory)) {
+      return paths.filter(path -> path.getFileName().toString().startsWith(NAME_PREFIX)).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Saves the copy if the table of {@code leaderId} does not include it. Afterwards the copy may
+   * take that table. Throws {@link ReplicationException} if that node no longer leads.
+   */
+  synchronized void resolveDivergence(int leaderId) throws InterruptedException {
+    TermHistory own = TermHistory.fromTable(copy);
+    if (own.getPosition() == savedPosition) {
+      return;
+    }
+    // Only a commit proves leadership.
+    rpc.callNode(leaderId, ControlServer.COMMIT, new Transaction(Map.of(), Map.of()));
+    ControlTable table = ControlRecovery.fetchCopy(rpc, leaderId);
+    if (table.getRevision() >= own.revision() && !own.divergesFrom(TermHistory.fromTable(table))) {
+      return;
+    }
+    Path directory = dataDirectory.resolve(NAME_PREFIX + Long.toHexString(own.getPosition()));
+    try {
+      saveBackup(directory);
+    } catch (IOException e) {
+      throw new ReplicationException("cannot save the diverged copy in " + directory + ": " + e, e);
+    }
+    LOG.error("the control group has lost writes that this tracker had; they are in {}", directory);
+    if (!rpc.callNode(leaderId, ControlServer.COMMIT, planEpoch(table))) {
+      throw new ReplicationException("the layout has changed");
+    }
+    savedPosition = own.getPosition();
+  }
+
+  /** The table is written last, so that a directory that has it is complete. */
+  private void saveBackup(Path directory) throws IOException {
+    Path mapDirectory = directory.resolve(MapBackup.DIRECTORY_NAME);
+    DurableFiles.createDirectories(mapDirectory);
+    try (Stream<Path> paths = Files.list(dataDirectory.resolve(MapBackup.DIRECTORY_NAME))) {
+      for (Path file : paths.filter(path -> !path.toString().endsWith(".tmp")).toList()) {
+        Path link = mapDirectory.resolve(file.getFileName());
+        if (Files.notExists(link)) {
+          Files.createLink(link, file);
+        }
+      }
+    }
+    DurableFiles.syncDirectory(mapDirectory);
+    DurableFiles.writeAtomically(
+        directory.resolve(ControlBackup.FILE_NAME), TableFormat.encodeTable(copy.readAll()));
+  }
+
+  /** Clients may hold the copy's routing and map versions, so both rise above them. */
+  private Transaction planEpoch(ControlTable table) {
+    ControlTable.Entry layout = table.getEntry(ControlPlane.LAYOUT_KEY);
+    long timeMs =
+        Math.max(VersionTimes.findMinRestartMs(copy), VersionTimes.findMinRestartMs(table));
+    Map<String, @Nullable String> writes = new HashMap<>(VersionTimes.planRaise(table, timeMs));
+    writes.put(ControlPlane.LAYOUT_KEY, layout.value());
+    writes.put(Transaction.EPOCH_KEY, "");
+    return new Transaction(
+        Map.of(layout.key(), layout.revision()),
+        writes,
+        true,
+        ControlTable.getEpoch(copy.getRevision()) + 1);
+  }
+}

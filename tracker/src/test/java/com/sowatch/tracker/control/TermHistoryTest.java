@@ -1,0 +1,97 @@
+package com.sowatch.tracker.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TermHistoryTest {
+  private final ControlTable table = new ControlTable();
+  private long term;
+
+  @Test
+  void positionGivesItsRevisionForSixteenTermsAndAcrossEpochs() {
+    openTerm(table);
+    writeValues(table, 3);
+    TermHistory first = TermHistory.fromTable(table);
+    table.applyTransaction(Transaction.createEpochStart(0));
+    TermHistory second = TermHistory.fromTable(table);
+    for (int count = 1; count < 16; count++) {
+      openTerm(table);
+    }
+
+    TermHistory history = TermHistory.fromTable(table);
+    assertThat(history.findRevision(first.getPosition())).isEqualTo(first.revision());
+    assertThat(history.findRevision(second.getPosition())).isEqualTo(second.revision());
+    assertThat(history.findRevision(history.getPosition() + 1)).isNull();
+    openTerm(table);
+    assertThat(TermHistory.fromTable(table).findRevision(first.getPosition())).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 40})
+  void earlierCopyHasNotDiverged(int termCount) {
+    writeValues(table, 2); // As an earlier release does, without terms or a founding id.
+    TermHistory released = TermHistory.fromTable(table);
+    openTerm(table);
+    TermHistory earlier = TermHistory.fromTable(table);
+    for (int count = 0; count < termCount; count++) {
+      openTerm(table);
+    }
+    writeValues(table, 2);
+
+    assertThat(TermHistory.fromTable(table).divergesFrom(earlier)).isFalse();
+    assertThat(released.divergesFrom(TermHistory.fromTable(table))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4, 9})
+  void tableThatWasRolledBackDivergesWithItsNextTerm(int laterWriteCount) {
+    openTerm(table);
+    ControlTable rolledBack = copyTable(table);
+    writeValues(table, 5);
+    assertThat(TermOpening.hasDiverged(rolledBack, table)).isFalse();
+
+    openTerm(rolledBack);
+    writeValues(rolledBack, laterWriteCount);
+
+    assertThat(TermOpening.hasDiverged(rolledBack, table)).isTrue();
+    assertThat(TermOpening.hasDiverged(table, rolledBack)).isTrue();
+  }
+
+  @Test
+  void adoptedCopyIsIncludedButALaterOneIsNot() {
+    openTerm(table);
+    ControlTable rolledBack = copyTable(table);
+    writeValues(table, 5);
+    ControlTable adopted = copyTable(table);
+    writeValues(table, 5);
+
+    for (ControlTable.Page page : TermOpening.planAdoption(rolledBack, adopted, 1)) {
+      assertThat(TermOpening.hasDiverged(rolledBack, adopted)).isFalse();
+      rolledBack.applyPage(page, false);
+    }
+    openTerm(rolledBack);
+
+    assertThat(TermOpening.hasDiverged(rolledBack, adopted)).isFalse();
+    assertThat(TermOpening.hasDiverged(rolledBack, table)).isTrue();
+  }
+
+  private void openTerm(ControlTable target) {
+    target.applyTransaction(TermOpening.createTransaction(target, ++term, null));
+  }
+
+  private static void writeValues(ControlTable target, int count) {
+    for (int index = 0; index < count; index++) {
+      target.applyTransaction(new Transaction(Map.of(), Map.of("key" + index, "")));
+    }
+  }
+
+  private static ControlTable copyTable(ControlTable source) {
+    var copy = new ControlTable();
+    copy.applyPage(source.readAll(), true);
+    return copy;
+  }
+}
