@@ -32,7 +32,7 @@ Repeating the command with no lost ids did not raise the map version, although t
 
 **The exemption.** A group that was created with one member still restarts alone. It never changes its members, so no second leader can exist. That left two holes:
 
-- Other trackers could join a cluster founded with one, and hold later copies of the control table, while the founder's old disk led alone. They are now refused. A cluster that has such members keeps them, and has no more durability than one tracker.
+- Other trackers could join a cluster founded with one, and hold later copies of the control table, while the founder's old disk led alone. They are now refused (`SingleFounderTest`). A cluster that has such members keeps them, and has no more durability than one tracker.
 - The repair of [quorum-5](quorum-5.md) lets such a shard gain members, so that shard is not exempt.
 
 **Tests.** `RecoveryTest.oldDiskOfSoleSurvivorDoesNotLeadWhileCutOff` and `restartedSoleSurvivorLeadsOnlyAfterAnotherForcedRecovery`, which replaces the test of an unattended restart.

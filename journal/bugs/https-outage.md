@@ -12,6 +12,6 @@ They also diluted the share of retries, which reveals lost replies, and a server
 A new leader does not know how its inherited members connect, so it subtracts the most HTTPS viewers that their rate allows. If few remain, its servers decide, as on a small tracker.
 That rule also took a rate of 0 from 0 members for activity, and no longer does.
 
-**Result.** In the same run, the shard moves after 5 s, and no exchange from 25 s into the outage is refused (one run each).
+**Result.** In the same run, the shard moves after 5 s, and no exchange from 25 s into the outage is refused. With 60 UDP viewers it moves after 13 s. Each is one run.
 
 **Tests.** `HeldExchangesTest.httpsExchangesHideNeitherLostDatagramsNorLostReplies`, `IsolationTest.trackerWithOnlyHttpsViewersIsJudgedByItsServers`, and two in `ShardLivenessTest`.

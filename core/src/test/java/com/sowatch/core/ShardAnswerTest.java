@@ -202,10 +202,10 @@ class ShardAnswerTest {
 
   /** The refused viewers' pieces fit no window. */
   @ParameterizedTest
-  @ValueSource(ints = {600, 3_000})
-  void peersLastFreeWindowIsFoundRightAfterRefusals(int busyPeerCount) {
+  @CsvSource({"600, 0", "3000, 4"})
+  void peersLastFreeWindowIsFoundRightAfterRefusals(int busyPeerCount, int group) {
     for (int i = 0; i <= busyPeerCount; i++) {
-      ScriptedClient peer = fixture.addPeer(i == busyPeerCount ? 4 : 0, 1, 0, 50);
+      ScriptedClient peer = fixture.addPeer(i == busyPeerCount ? group : 0, 1, 0, 50);
       peer.slotKilobitsPerSecond = 8_000;
       peer.sendHeartbeat();
       assertThat(joinWithPieceSize(i == busyPeerCount ? 5_000_000 : 6_800_000).list()).isNotNull();
