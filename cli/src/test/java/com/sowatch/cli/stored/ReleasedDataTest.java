@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Opens every format that release 0.1 stored. A change of format must keep this passing. */
 @Timeout(180)
@@ -184,24 +185,42 @@ class ReleasedDataTest {
   }
 
   private void checkMaps(ReleasedCluster cluster) throws IOException {
-    checkServedMaps(cluster, directory);
+    checkServedMaps(cluster, directory, true);
     assertThat(cluster.client.getJson("/v1/maps/history", JsonNode.class))
         .map(version -> version.path("version").asInt())
-        .containsExactly(1, 5, 6, 7);
+        .containsExactly(1, 5, 6, 7, 8);
     assertThat(cluster.client.getJson("/v1/maps", JsonNode.class).path("feeds").propertyNames())
         .containsExactly("acme");
   }
 
-  static void checkServedMaps(ReleasedCluster cluster, Path directory) {
+  /** With {@code hasFeed}, expects the same maps under the next version and a tag of its own. */
+  static void checkServedMaps(ReleasedCluster cluster, Path directory, boolean hasFeed) {
     for (String name : List.of("network-map", "cost-map")) {
       JsonNode expected = Json.MAPPER.readTree(directory.resolve("served-" + name + ".json"));
       await()
           .atMost(ReleasedCluster.TIMEOUT)
           .ignoreExceptions()
-          .untilAsserted(() ->
-              assertThat(cluster.client.getJson("/alto/" + name, JsonNode.class))
-                  .isEqualTo(expected));
+          .untilAsserted(() -> {
+            JsonNode served = cluster.client.getJson("/alto/" + name, JsonNode.class);
+            assertThat(served).isEqualTo(hasFeed ? advanceVersion(expected, served) : expected);
+          });
     }
+  }
+
+  /** A cost map's tag has a random part, which is taken from {@code served}. */
+  private static JsonNode advanceVersion(JsonNode document, JsonNode served) {
+    JsonNode result = document.deepCopy();
+    ObjectNode meta = result.withObject("/meta");
+    int version = meta.path("sowatch-version").asInt(0) + 1;
+    if (meta.has("sowatch-version")) {
+      meta.put("sowatch-version", version);
+    }
+    if (document.has("cost-map")) {
+      String tag = served.at("/meta/vtag/tag").asString();
+      assertThat(tag).startsWith(version + "-");
+      meta.withObject("/vtag").put("tag", tag);
+    }
+    return result;
   }
 
   static byte[] readPieces(IntFunction<StoredPiece> pieces) throws IOException {

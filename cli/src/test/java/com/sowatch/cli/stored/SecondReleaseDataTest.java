@@ -72,7 +72,7 @@ class SecondReleaseDataTest {
       cluster.runner.runCommand("title", "list");
       checkRecords(cluster.client.listTitleRecords(), readServedRecords());
       checkPolicy(cluster);
-      ReleasedDataTest.checkServedMaps(cluster, directory);
+      ReleasedDataTest.checkServedMaps(cluster, directory, false);
       assertThat(cluster.client.getDirectory().getShardCount()).isEqualTo(3);
     }
   }

@@ -71,7 +71,7 @@ class ThirdReleaseDataTest {
     cluster.runner.runCommand("title", "list");
     checkRecords(readRecords("records"));
     checkPolicy();
-    ReleasedDataTest.checkServedMaps(cluster, directory);
+    ReleasedDataTest.checkServedMaps(cluster, directory, false);
 
     assertThat(followers.startServer(1).getKeyFingerprint()).hasToString(SERVER_FINGERPRINT);
     Viewer viewer = startViewer();
