@@ -250,6 +250,10 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>${sowatch.jvm.options} ${sowatch.test.jvm.options}</argLine>
+            <environmentVariables>
+              <!-- As in bin/sowatch. In the C locale, the JVM cannot encode non-ASCII file names. -->
+              <LC_ALL>C.UTF-8</LC_ALL>
+            </environmentVariables>
             <systemPropertyVariables>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
               <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>

@@ -239,7 +239,9 @@ One file for each design decision: the problem, every option with its numbers, a
 - [core-10: renewed lists named a peer behind NAT over TCP](bugs/core-10.md)
 - [core-11: NO_SOURCE although a free window fits](bugs/core-11.md)
 - [core-12: traversal off listed a peer behind NAT](bugs/core-12.md)
+- [credentials-cors: a page that sets `withCredentials` cannot load from `watch`](bugs/credentials-cors.md)
 - [decayed-successor: a replaced title expires although its successor is corrupt on disk](bugs/decayed-successor.md)
+- [decimal-duration: a thumbnail track with `duration="12.5"` gets its title refused](bugs/decimal-duration.md)
 - [delivery-1: `publish` omits whole renditions of an HLS title](bugs/delivery-1.md)
 - [delivery-2: a server that cannot poll the catalogue serves a withdrawn title](bugs/delivery-2.md)
 - [delivery-3: a removed key still yields a server's TLS key](bugs/delivery-3.md)
@@ -469,6 +471,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [records-8: a hung sync keeps a server from learning of withdrawals](bugs/records-8.md)
 - [recovery-map-version: a forced recovery lowers the map version](bugs/recovery-map-version.md)
 - [recovery-skips-group: `node recover` skips a group, and late commands apply](bugs/recovery-skips-group.md)
+- [remote-references: `publish` refuses the URLs of key, advertisement and steering servers](bugs/remote-references.md)
 - [repeated-requests: repetitions keep an account service overloaded after a pause](bugs/repeated-requests.md)
 - [replication-removed-key: a connection between trackers outlasts its removed key](bugs/replication-removed-key.md)
 - [replicator-lock-leak: a leader that cannot read its log never restarts](bugs/replicator-lock-leak.md)
@@ -509,6 +512,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [second-format: a second format in a subdirectory is not published](bugs/second-format.md)
 - [shard-growth-limit: `shard grow 4096` is accepted and cannot be undone](bugs/shard-growth-limit.md)
 - [shared-admin-url: one disk counts twice toward a map's majority](bugs/shared-admin-url.md)
+- [shared-file: periods or playlists that name one file get a wrong bitrate](bugs/shared-file.md)
 - [silent-upstream-stream: an update stream that delivered nothing was never replaced by polling](bugs/silent-upstream-stream.md)
 - [slot-count: the status page shows more slots than the servers have](bugs/slot-count.md)
 - [slow-copies: a copy or a manifest on a slow path never completes](bugs/slow-copies.md)
@@ -569,6 +573,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [viewer-15: closing a channel did not end a read that waited for a pass](bugs/viewer-15.md)
 - [viewer-16: the gateway refused its own IPv6 URL](bugs/viewer-16.md)
 - [viewer-start-errors: two wrong errors at a viewer's start](bugs/viewer-start-errors.md)
+- [volume-root: `lost+found` makes `publish --each` publish nothing](bugs/volume-root.md)
 - [W3: the `slots` checker was lenient](bugs/W3.md)
 - [W4: recovery was not judged near the limit](bugs/W4.md)
 - [W5: the client's fault tests had been weakened](bugs/W5.md)

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.NoSuchFileException;
+import java.text.Normalizer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import java.util.function.Supplier;
 public final class TitleFiles {
   private final Supplier<SeekableByteChannel> titleChannelFactory;
   private final Map<String, FileIndex.Entry> entriesByPath = new LinkedHashMap<>();
+  private final Map<String, FileIndex.Entry> entriesByNormalPath = new HashMap<>();
   private final boolean isDirectory;
 
   /**
@@ -34,6 +37,7 @@ public final class TitleFiles {
             : List.of(
                 new FileIndex.Entry(titleName, ByteBuffer.allocate(0), 0, manifest.getByteCount()));
     entries.forEach(entry -> entriesByPath.put(entry.path(), entry));
+    entries.forEach(entry -> entriesByNormalPath.putIfAbsent(normalizePath(entry.path()), entry));
   }
 
   /** Returns true for an HLS or DASH title, and false for a single file. */
@@ -46,7 +50,7 @@ public final class TitleFiles {
     return entriesByPath.values().stream().map(TitleFiles::describeEntry).toList();
   }
 
-  /** Looks up a path that is not percent-encoded. */
+  /** Looks up a path that is not percent-encoded, or else a canonically equivalent one. */
   public Optional<TitleFile> findFile(String path) {
     return findEntry(path).map(TitleFiles::describeEntry);
   }
@@ -70,7 +74,12 @@ public final class TitleFiles {
   }
 
   private Optional<FileIndex.Entry> findEntry(String path) {
-    return Optional.ofNullable(entriesByPath.get(path));
+    return Optional.ofNullable(entriesByPath.get(path))
+        .or(() -> Optional.ofNullable(entriesByNormalPath.get(normalizePath(path))));
+  }
+
+  private static String normalizePath(String path) {
+    return Normalizer.normalize(path, Normalizer.Form.NFC);
   }
 
   private static TitleFile describeEntry(FileIndex.Entry entry) {

@@ -65,6 +65,8 @@ final class OriginPolicy {
       return false;
     }
     call.setResponseHeader("Access-Control-Allow-Origin", origin);
+    // Players set withCredentials for their key servers. The gateway reads no cookie.
+    call.setResponseHeader("Access-Control-Allow-Credentials", "true");
     return true;
   }
 

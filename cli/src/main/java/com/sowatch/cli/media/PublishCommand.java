@@ -21,8 +21,6 @@ import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,10 +36,6 @@ import picocli.CommandLine.Spec;
 public final class PublishCommand implements Callable<Integer> {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
 
-  /** Windows hides its two by an attribute, which a copy to another system loses. */
-  private static final Pattern HIDDEN_NAME =
-      Pattern.compile("(?is)\\..*|thumbs\\.db|desktop\\.ini");
-
   @Parameters(
       paramLabel = "PATH",
       arity = "0..*",
@@ -53,7 +47,7 @@ public final class PublishCommand implements Callable<Integer> {
   @Option(
       names = "--each",
       paramLabel = "DIRECTORY",
-      description = "Publish each entry of DIRECTORY as a title, except hidden ones.")
+      description = "Publish each entry of DIRECTORY as a title, except hidden and system ones.")
   List<Path> parentDirectories = new ArrayList<>();
 
   @Option(
@@ -150,12 +144,7 @@ public final class PublishCommand implements Callable<Integer> {
   private List<PublishRequest> createRequests() throws IOException {
     List<Path> allPaths = new ArrayList<>(paths);
     for (Path directory : parentDirectories) {
-      try (Stream<Path> entries = Files.list(directory)) {
-        entries
-            .filter(path -> !HIDDEN_NAME.matcher(getName(path)).matches())
-            .sorted()
-            .forEach(allPaths::add);
-      }
+      allPaths.addAll(TitleSource.listEntries(directory));
     }
     if (allPaths.isEmpty()) {
       throw new IllegalArgumentException(

@@ -104,6 +104,7 @@ class PlayerGatewayTest {
     assertThat(sendRequest("GET", "h%20l%20s/ü.m3u8"))
         .contains("Content-Type: application/vnd.apple.mpegurl")
         .endsWith("\n#EXTM3U");
+    assertThat(sendRequest("GET", "h%20l%20s/u%CC%88.m3u8")).endsWith("\n#EXTM3U");
     assertThat(sendRequest("GET", "a.mpd?x=1")).contains("application/dash+xml", "sandbox");
     assertThat(sendRequest("GET", "a.html")).contains("application/octet-stream");
     assertThat(sendRequest("GET", "../../etc/passwd")).startsWith("HTTP/1.1 404");
@@ -155,6 +156,10 @@ class PlayerGatewayTest {
     assertThat(sendRequest("OPTIONS", "a.mpd", allowed, "Access-Control-Request-Headers: range"))
         .contains("204", "Access-Control-Allow-" + allowed, "Allow-Headers: range");
     assertThat(sendRequest("GET", "a.mpd", other)).doesNotContain("Access-Control");
+    for (String method : List.of("GET", "OPTIONS")) {
+      assertThat(sendRequest(method, "a.mpd", allowed)).contains("Allow-Credentials: true");
+    }
+
     assertThat(sendRequest("OPTIONS", "a.mpd", other)).startsWith("HTTP/1.1 403");
     assertThatThrownBy(() -> new OriginPolicy(List.of("example.com")))
         .hasMessageContaining("SCHEME://HOST");

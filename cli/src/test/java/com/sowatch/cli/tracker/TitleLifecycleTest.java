@@ -277,6 +277,7 @@ class TitleLifecycleTest {
     }
     Files.createFile(videos.resolve(".DS_Store"));
     Files.writeString(videos.resolve("Thumbs.db"), "thumbnails");
+    Files.createDirectory(videos.resolve("lost+found"));
     Path content = directory.resolve("content-1");
     Object[] command = {"publish", "--each", videos, "--content-directory", content};
 

@@ -13,9 +13,14 @@ import javax.xml.datatype.DatatypeFactory;
 
 /** Reads a static MPD (ISO/IEC 23009-1) into a {@link TitleBuilder}. */
 final class DashReader {
-  /** These send a player to another MPD or server. */
-  private static final Set<String> REDIRECTING_NAMES =
-      Set.of("Location", "PatchLocation", "ContentSteering");
+  /** These send a player to another MPD. */
+  private static final Set<String> REDIRECTING_NAMES = Set.of("Location", "PatchLocation");
+
+  /** A player may fetch these from an advertisement server. */
+  private static final Set<String> LINKABLE_NAMES = Set.of("Period", "EventStream");
+
+  /** A player removes an element that has this link. */
+  private static final String EMPTY_LINK = "urn:mpeg:dash:resolve-to-zero:2013";
 
   /** The value of such a descriptor lists MPDs that a player opens next, or after an error. */
   private static final Set<String> MPD_LIST_SCHEMES =
@@ -38,6 +43,9 @@ final class DashReader {
     builder.addPlaylist(path, bytes);
     try {
       MpdElement mpd = MpdElement.parseDocument(bytes);
+      mpd.listDescendants().stream()
+          .filter(element -> element.findLink().filter(EMPTY_LINK::equals).isPresent())
+          .forEach(MpdElement::removeFromDocument);
       checkSelfContained(mpd);
       List<MpdElement> periods = mpd.listChildren("Period");
       double startSeconds = 0;
@@ -53,7 +61,8 @@ final class DashReader {
           for (MpdElement representation : adaptationSet.listChildren("Representation")) {
             List<MpdElement> levels = List.of(mpd, period, adaptationSet, representation);
             for (String basePath : resolveBasePaths(path, levels)) {
-              new DashRepresentation(directory, builder.addRendition(), levels, basePath, seconds)
+              new DashRepresentation(
+                      directory, builder.addRendition(startSeconds), levels, basePath, seconds)
                   .addFiles();
             }
           }
@@ -67,7 +76,10 @@ final class DashReader {
     }
   }
 
-  /** Adds the fonts and MPDs that the descriptors in the last of {@code levels} name. */
+  /**
+   * Adds the fonts, steering manifests and MPDs that the descriptors in the last of {@code levels}
+   * name.
+   */
   private static void addDescriptorFiles(
       PackageDirectory directory, TitleBuilder builder, String path, List<MpdElement> levels)
       throws IOException {
@@ -79,6 +91,12 @@ final class DashReader {
               .addRendition()
               .addAuxiliaryFile(PackageDirectory.resolveReference(basePath, fontUrl.get()));
         }
+      }
+      if (child.getName().equals("ContentSteering")
+          && !PackageDirectory.isRemote(child.getText())) {
+        builder
+            .addRendition()
+            .addAuxiliaryFile(PackageDirectory.resolveReference(path, child.getText()));
       }
       if (child.findAttribute("schemeIdUri").filter(MPD_LIST_SCHEMES::contains).isPresent()) {
         for (String url : child.findAttribute("value").orElse("").split("\\s+", -1)) {
@@ -100,7 +118,12 @@ final class DashReader {
       throw new IOException("type is not static, so the MPD is live or incomplete");
     }
     for (MpdElement element : mpd.listDescendants()) {
-      if (element.hasRemoteContent() || REDIRECTING_NAMES.contains(element.getName())) {
+      Optional<String> link = element.findLink();
+      boolean isLinkAllowed =
+          link.isEmpty()
+              || (LINKABLE_NAMES.contains(element.getName())
+                  && PackageDirectory.isRemote(link.get()));
+      if (!isLinkAllowed || REDIRECTING_NAMES.contains(element.getName())) {
         throw new IOException(
             "the element " + element.getName() + " refers to outside the published directory");
       }
@@ -111,6 +134,7 @@ final class DashReader {
       MpdElement period, double startSeconds, Optional<Double> endSeconds) throws IOException {
     return findSeconds(period, "duration")
         .or(() -> endSeconds.map(end -> end - startSeconds))
+        .or(() -> period.findLink().map(_ -> 0.0))
         .orElseThrow(
             () -> new IOException("a Period's duration and mediaPresentationDuration are missing"));
   }

@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.server.media.TitleBuilder.Rendition;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.MatchResult;
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
 final class DashRepresentation {
   private static final Pattern IDENTIFIER_PATTERN =
       Pattern.compile("\\$([A-Za-z]*)(?:%0([0-9]{1,2})[diu])?\\$");
+  private static final Pattern DECIMAL_PATTERN =
+      Pattern.compile("[+-]?[0-9]{1,30}(\\.[0-9]{0,30})?");
   private static final Pattern RANGE_PATTERN = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})?");
 
   /** Packagers round durations, so a last segment that would be shorter than this may not exist. */
@@ -64,9 +67,11 @@ final class DashRepresentation {
       }
     } else if (!segmentUrls.isEmpty()) {
       for (MpdElement url : segmentUrls) {
+        Range range = parseRange(url.findAttribute("mediaRange"));
         rendition.addSegment(
             resolvePath(url.findAttribute("media").orElse("")),
-            parseRange(url.findAttribute("mediaRange")).end(),
+            range.start(),
+            range.end(),
             periodSeconds / segmentUrls.size());
         if (url.findAttribute("index").isPresent()) {
           rendition.addAuxiliaryFile(resolvePath(url.findAttribute("index").get()));
@@ -78,7 +83,9 @@ final class DashRepresentation {
       if (index.end() > 0 && (headEnd == 0 || index.start() <= headEnd)) {
         rendition.addHead(basePath, index.end());
       }
-      rendition.addSegment(basePath, index.end(), periodSeconds);
+      double offset = getDecimal("presentationTimeOffset").doubleValue();
+      rendition.addIndexedFile(
+          basePath, index.end(), offset == 0 ? 0 : offset / getTimescale(), periodSeconds);
     }
   }
 
@@ -103,17 +110,21 @@ final class DashRepresentation {
   }
 
   private void addNumberedSegments(String template) throws IOException {
-    long duration = getNumber("duration", 0);
-    if (duration <= 0) {
+    // The schema asks for an integer, but players accept the decimals of thumbnail tracks.
+    BigDecimal duration = getDecimal("duration");
+    if (duration.signum() <= 0) {
       addTemplateSegment(template, getNumber("startNumber", 1), 0, periodSeconds);
       return;
     }
-    double segmentSeconds = (double) duration / getTimescale();
+    double segmentSeconds = duration.doubleValue() / getTimescale();
     long startNumber = getNumber("startNumber", 1);
     long endNumber = getNumber("endNumber", Long.MAX_VALUE);
     for (long index = 0; startNumber + index <= endNumber; index++) {
       double remainingSeconds = periodSeconds - index * segmentSeconds;
-      long time = getNumber("presentationTimeOffset", 0) + index * duration;
+      long time =
+          getDecimal("presentationTimeOffset")
+              .add(duration.multiply(BigDecimal.valueOf(index)))
+              .longValue();
       if (index > 0
           && remainingSeconds < ROUNDING_SECONDS
           && (remainingSeconds < -segmentSeconds
@@ -128,7 +139,8 @@ final class DashRepresentation {
   private void addTimelineSegments(String template) throws IOException {
     List<MpdElement> runs = listChildren("SegmentTimeline").getFirst().listChildren("S");
     long timescale = getTimescale();
-    long periodEnd = getNumber("presentationTimeOffset", 0) + Math.round(periodSeconds * timescale);
+    long periodEnd =
+        getDecimal("presentationTimeOffset").longValue() + Math.round(periodSeconds * timescale);
     long number = getNumber("startNumber", 1);
     long time = 0;
     for (int i = 0; i < runs.size(); i++) {
@@ -152,7 +164,7 @@ final class DashRepresentation {
 
   private void addTemplateSegment(String template, long number, long time, double seconds)
       throws IOException {
-    rendition.addSegment(expandTemplate(template, number, time), 0, seconds);
+    rendition.addSegment(expandTemplate(template, number, time), 0, 0, seconds);
     Optional<String> indexTemplate = findAttribute("index");
     if (indexTemplate.isPresent()) {
       rendition.addAuxiliaryFile(expandTemplate(indexTemplate.get(), number, time));
@@ -208,10 +220,22 @@ final class DashRepresentation {
     return parseNumber(name, findAttribute(name), defaultValue);
   }
 
+  private BigDecimal getDecimal(String name) {
+    return parseDecimal(name, findAttribute(name).orElse("0"));
+  }
+
+  private static BigDecimal parseDecimal(String name, String text) {
+    if (!DECIMAL_PATTERN.matcher(text).matches()) {
+      throw new IllegalArgumentException(
+          name + " is " + PackageDirectory.quoteText(text) + "; expected a decimal number");
+    }
+    return new BigDecimal(text);
+  }
+
   private static long parseNumber(String name, Optional<String> text, long defaultValue) {
     try {
-      return text.map(Long::parseLong).orElse(defaultValue);
-    } catch (NumberFormatException e) {
+      return text.map(value -> parseDecimal(name, value).longValueExact()).orElse(defaultValue);
+    } catch (ArithmeticException e) {
       throw new IllegalArgumentException(
           name + " is " + PackageDirectory.quoteText(text.orElse("")) + "; expected an integer", e);
     }

@@ -45,6 +45,10 @@ final class HlsReader {
 
   private static final Pattern KEY_PATTERN = Pattern.compile("#EXT-X-(SESSION-)?KEY:");
 
+  /** The URLs in these name a service that the player contacts itself, such as a key server. */
+  private static final Pattern SERVICE_TAG_PATTERN =
+      Pattern.compile("#EXT-X-(KEY|SESSION-KEY|SESSION-DATA|DATERANGE|CONTENT-STEERING):");
+
   /** These name a media playlist, whatever its extension is. */
   private static final Pattern PLAYLIST_TAG_PATTERN =
       Pattern.compile("#EXT-X-(I-FRAME|IMAGE)-STREAM-INF:");
@@ -173,7 +177,8 @@ final class HlsReader {
       String segmentPath = PackageDirectory.resolveReference(path, segment.uri());
       endOffset = getEndOffset(segment.byteRange(), endOffset);
       if (!segment.gap()) {
-        rendition.addSegment(segmentPath, endOffset, segment.duration());
+        long startOffset = endOffset - segment.byteRange().map(ByteRange::length).orElse(0L);
+        rendition.addSegment(segmentPath, startOffset, endOffset, segment.duration());
       }
     }
   }
@@ -211,8 +216,10 @@ final class HlsReader {
 
   private void addAssets(Rendition extras, String listPath) throws IOException {
     for (JsonNode asset : Json.MAPPER.readTree(readText(listPath)).path("ASSETS")) {
-      addNamedFile(
-          extras, PackageDirectory.resolveReference(listPath, asset.path("URI").asString()));
+      String uri = asset.path("URI").asString();
+      if (!PackageDirectory.isRemote(uri)) {
+        addNamedFile(extras, PackageDirectory.resolveReference(listPath, uri));
+      }
     }
   }
 
@@ -220,11 +227,13 @@ final class HlsReader {
     if (!line.startsWith("#EXT") || line.startsWith("#EXTINF")) {
       return List.of();
     }
+    boolean allowsUrls = SERVICE_TAG_PATTERN.matcher(line).lookingAt();
     return URI_ATTRIBUTE_PATTERN
         .matcher(line)
         .results()
         .map(match -> Objects.requireNonNullElse(match.group(1), match.group(2)))
         .filter(uri -> !OPAQUE_URI_PATTERN.matcher(uri).lookingAt())
+        .filter(uri -> !(allowsUrls && PackageDirectory.isRemote(uri)))
         .toList();
   }
 

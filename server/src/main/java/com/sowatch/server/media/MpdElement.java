@@ -54,8 +54,14 @@ record MpdElement(Element element) {
         .findFirst();
   }
 
-  boolean hasRemoteContent() {
-    return element.hasAttributeNS("http://www.w3.org/1999/xlink", "href");
+  /** Returns the reference whose content replaces this element. */
+  Optional<String> findLink() {
+    return Optional.of(element.getAttributeNS("http://www.w3.org/1999/xlink", "href").strip())
+        .filter(link -> !link.isEmpty());
+  }
+
+  void removeFromDocument() {
+    element.getParentNode().removeChild(element);
   }
 
   List<MpdElement> listChildren(String name) {

@@ -2,15 +2,22 @@ package com.sowatch.server.media;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.sowatch.admin.TitleNames;
 import com.sowatch.protocol.Urls;
 import com.sowatch.protocol.content.FileIndex;
 import java.io.IOException;
 import java.net.URLDecoder;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
@@ -19,6 +26,11 @@ import java.util.regex.Pattern;
  */
 final class PackageDirectory {
   private static final Pattern ABSOLUTE_PATTERN = Pattern.compile("/|[A-Za-z][A-Za-z0-9+.-]*:");
+
+  /** One letter before a colon is a Windows drive. */
+  private static final Pattern REMOTE_PATTERN =
+      Pattern.compile("(?i)//|(?!file:)[a-z][a-z0-9+.-]+:");
+
   private static final Pattern QUERY_PATTERN = Pattern.compile("(?s)[?#].*");
 
   /** Browsers treat a backslash as a slash, and drop some control characters. */
@@ -28,6 +40,9 @@ final class PackageDirectory {
   private static final Pattern SUBTITLE_PATTERN = Pattern.compile("(?i)\\.(web)?vtt$");
 
   private final Path root;
+
+  /** For each directory in which a name was missing, its entries by the NFC form of their names. */
+  private final Map<Path, ListMultimap<String, Path>> entriesByDirectory = new HashMap<>();
 
   PackageDirectory(Path root) throws IOException {
     this.root = root.toRealPath();
@@ -70,21 +85,26 @@ final class PackageDirectory {
     return String.join("/", directories);
   }
 
+  /** Returns whether a player resolves {@code reference} without the title. */
+  static boolean isRemote(String reference) {
+    return REMOTE_PATTERN.matcher(reference.strip()).lookingAt();
+  }
+
   /** Returns {@code text} in quotes, shortened and without control characters. */
   static String quoteText(String text) {
     String shortened = text.length() > 200 ? text.substring(0, 200) + "..." : text;
     return "'" + shortened.replaceAll("\\p{Cc}", "?") + "'";
   }
 
-  boolean containsFile(String path) {
-    return Files.exists(root.resolve(path));
+  boolean containsFile(String path) throws IOException {
+    return Files.exists(resolvePath(path));
   }
 
   /** Returns the real path of a regular file that is not empty, or holds subtitles. */
   Path locateFile(String path) throws IOException {
     Path file;
     try {
-      file = root.resolve(path).toRealPath();
+      file = resolvePath(path).toRealPath();
     } catch (NoSuchFileException e) {
       throw new IOException(quoteText(path) + " does not exist in " + root, e);
     }
@@ -104,6 +124,38 @@ final class PackageDirectory {
       throw refuseReference(path, "exceeds " + FileIndex.MAX_ENCODED_BYTES + " bytes");
     }
     return Files.readAllBytes(file);
+  }
+
+  /** A file that was named on macOS often has decomposed accents, unlike the references to it. */
+  private Path resolvePath(String path) throws IOException {
+    if (Files.exists(root.resolve(path))) {
+      return root.resolve(path);
+    }
+    Path file = root;
+    for (String name : Splitter.on('/').split(path)) {
+      List<Path> matches =
+          Files.exists(file.resolve(name)) || !Files.isDirectory(file)
+              ? List.of()
+              : listEntries(file).get(TitleNames.normalizeName(name));
+      if (matches.size() > 1) {
+        throw refuseReference(
+            path, "matches several files that differ only in Unicode normalization");
+      }
+      file = matches.isEmpty() ? file.resolve(name) : matches.getFirst();
+    }
+    return file;
+  }
+
+  private ListMultimap<String, Path> listEntries(Path directory) throws IOException {
+    ListMultimap<String, Path> entries = entriesByDirectory.get(directory);
+    if (entries == null) {
+      try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
+        entries =
+            Multimaps.index(paths, path -> TitleNames.normalizeName(path.getFileName().toString()));
+      }
+      entriesByDirectory.put(directory, entries);
+    }
+    return entries;
   }
 
   private static String decodeSegment(String encoded, String reference) throws IOException {

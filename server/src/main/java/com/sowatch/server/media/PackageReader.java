@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -167,19 +166,24 @@ final class PackageReader {
 
   private static List<String> listShallowestPlaylists(Path root, Predicate<String> filter)
       throws IOException {
+    List<Path> directories = List.of(root);
     for (int depth = 1; depth <= MAX_SEARCH_DEPTH; depth++) {
-      try (Stream<Path> files = Files.find(root, depth, (_, file) -> !file.isDirectory())) {
-        List<String> paths =
-            files
-                .map(file -> root.relativize(file).toString().replace(File.separatorChar, '/'))
-                // Hidden files include the ._NAME that macOS leaves beside each file.
-                .filter(path -> filter.test(path) && !("/" + path).contains("/."))
-                .sorted()
-                .toList();
-        if (!paths.isEmpty()) {
-          return paths;
+      List<Path> subdirectories = new ArrayList<>();
+      List<String> paths = new ArrayList<>();
+      for (Path directory : directories) {
+        for (Path entry : TitleSource.listEntries(directory)) {
+          String path = root.relativize(entry).toString().replace(File.separatorChar, '/');
+          if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
+            subdirectories.add(entry);
+          } else if (filter.test(path)) {
+            paths.add(path);
+          }
         }
       }
+      if (!paths.isEmpty()) {
+        return paths.stream().sorted().toList();
+      }
+      directories = subdirectories;
     }
     return List.of();
   }

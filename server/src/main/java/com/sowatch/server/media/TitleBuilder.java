@@ -30,6 +30,9 @@ final class TitleBuilder {
   private static final int MAX_SMALL_FILE_BYTES = 4_096;
   private static final int MAX_SEGMENT_COUNT = 1_000_000;
 
+  /** Formats round durations differently, which must not change a published title's digest. */
+  private static final double DURATION_TOLERANCE = 0.1;
+
   private final PackageDirectory directory;
   private final Map<String, byte[]> playlists = new LinkedHashMap<>();
   private final Map<String, MediaFile> filesByPath = new HashMap<>();
@@ -41,6 +44,7 @@ final class TitleBuilder {
     final Path file;
     final FileStamp stamp;
     final Rendition rendition;
+    final FileDuration duration = new FileDuration();
     int headLength;
 
     MediaFile(String path, Path file, Rendition rendition) throws IOException {
@@ -58,10 +62,38 @@ final class TitleBuilder {
   /** The files of one media playlist or DASH representation. */
   final class Rendition {
     private final List<MediaFile> files = new ArrayList<>();
-    private double durationSeconds;
+    private final double startSeconds;
 
-    /** Adds a segment that ends at {@code endOffset} of its file, or 0 for a whole file. */
-    void addSegment(String path, long endOffset, double seconds) throws IOException {
+    /** The sum of the segments in its own files. */
+    private double statedSeconds;
+
+    private Rendition(double startSeconds) {
+      this.startSeconds = startSeconds;
+    }
+
+    boolean isAtTitleStart() {
+      return startSeconds == 0;
+    }
+
+    /** Adds a segment from {@code startOffset} to {@code endOffset}, or to its file's end for 0. */
+    void addSegment(String path, long startOffset, long endOffset, double seconds)
+        throws IOException {
+      MediaFile file = addTimedFile(path, endOffset, seconds);
+      long end = endOffset == 0 ? file.stamp.byteCount() : endOffset;
+      if (startOffset == 0 && endOffset == 0) {
+        file.duration.addWholeFile(seconds);
+      } else if (startOffset < end) {
+        file.duration.addByteRange(this, startOffset, end, seconds);
+      }
+    }
+
+    /** Adds a file whose index ends at {@code indexEnd}, to be played from a time of its own. */
+    void addIndexedFile(String path, long indexEnd, double mediaStartSeconds, double seconds)
+        throws IOException {
+      addTimedFile(path, indexEnd, seconds).duration.addInterval(mediaStartSeconds, seconds);
+    }
+
+    private MediaFile addTimedFile(String path, long endOffset, double seconds) throws IOException {
       if (++segmentCount > MAX_SEGMENT_COUNT) {
         throw new IOException("the title has more than " + MAX_SEGMENT_COUNT + " segments");
       }
@@ -69,9 +101,11 @@ final class TitleBuilder {
         throw new IOException(
             PackageDirectory.quoteText(path) + " has the duration " + seconds + " s");
       }
-      if (addFile(path, endOffset).rendition == this) {
-        durationSeconds += seconds;
+      MediaFile file = addFile(path, endOffset);
+      if (file.rendition == this) {
+        statedSeconds += seconds;
       }
+      return file;
     }
 
     /** Adds what players need before any segment: a file up to {@code endOffset}, or 0 for all. */
@@ -120,6 +154,14 @@ final class TitleBuilder {
     }
 
     private int computePieceDurationMs(int pieceBytes) {
+      double fileSeconds =
+          files.stream()
+              .mapToDouble(file -> file.duration.computeSeconds(file.getTailLength()))
+              .sum();
+      double durationSeconds =
+          Math.abs(fileSeconds - statedSeconds) <= DURATION_TOLERANCE * fileSeconds
+              ? statedSeconds
+              : fileSeconds;
       long durationMs = Math.round(1_000 * durationSeconds * pieceBytes / getTailLength());
       return durationSeconds == 0
           ? Title.MAX_PIECE_DURATION_MS
@@ -141,7 +183,12 @@ final class TitleBuilder {
   }
 
   Rendition addRendition() {
-    renditions.add(new Rendition());
+    return addRendition(0);
+  }
+
+  /** Adds a rendition of the period that starts at {@code startSeconds}. */
+  Rendition addRendition(double startSeconds) {
+    renditions.add(new Rendition(startSeconds));
     return renditions.getLast();
   }
 

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,12 @@ public record TitleSource(
     List<Extent> extents,
     @Nullable FileIndex index,
     @Nullable String expectedDigest) {
+  /** Hidden files, and what file systems, desktops and storage appliances put beside media. */
+  private static final Pattern SYSTEM_NAME_PATTERN =
+      Pattern.compile(
+          "(?is)\\..*|thumbs\\.db|desktop\\.ini|lost\\+found|system volume information"
+              + "|\\$recycle\\.bin|__macosx|@eadir|[#@](recycle|snapshot)|@recently-snapshot");
+
   public TitleSource(Manifest.Layout layout, List<Extent> extents, @Nullable FileIndex index) {
     this(layout, extents, index, null);
   }
@@ -32,6 +40,16 @@ public record TitleSource(
   public record Extent(Path file, FileStamp stamp, long fileOffset, long titleOffset) {
     public long getTitleEnd() {
       return titleOffset + stamp.byteCount() - fileOffset;
+    }
+  }
+
+  /** Lists the entries of {@code directory} that may be media, in the order of their names. */
+  public static List<Path> listEntries(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries
+          .filter(path -> !SYSTEM_NAME_PATTERN.matcher(path.getFileName().toString()).matches())
+          .sorted()
+          .toList();
     }
   }
 
