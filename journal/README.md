@@ -242,6 +242,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [credentials-cors: a page that sets `withCredentials` cannot load from `watch`](bugs/credentials-cors.md)
 - [decayed-successor: a replaced title expires although its successor is corrupt on disk](bugs/decayed-successor.md)
 - [decimal-duration: a thumbnail track with `duration="12.5"` gets its title refused](bugs/decimal-duration.md)
+- [decomposed-name: a title with decomposed accents is not found by its typed name](bugs/decomposed-name.md)
 - [delivery-1: `publish` omits whole renditions of an HLS title](bugs/delivery-1.md)
 - [delivery-2: a server that cannot poll the catalogue serves a withdrawn title](bugs/delivery-2.md)
 - [delivery-3: a removed key still yields a server's TLS key](bugs/delivery-3.md)

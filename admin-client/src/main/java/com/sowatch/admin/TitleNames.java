@@ -21,6 +21,10 @@ public final class TitleNames {
     return Normalizer.normalize(name, Normalizer.Form.NFC);
   }
 
+  public static boolean isEquivalent(String name, String otherName) {
+    return normalizeName(name).equals(normalizeName(otherName));
+  }
+
   /** Makes {@code name} a candidate. It needs no removal, since each lookup tests candidates. */
   public void addName(String name) {
     String normalForm = normalizeName(name);

@@ -39,6 +39,10 @@ public record TitleRegistration(
     }
   }
 
+  public TitleRegistration withName(String newName) {
+    return new TitleRegistration(newName, manifestDigest, byteCount, pieceBytes, pieceDurationMs);
+  }
+
   /** Returns the catalogue's entry, after checking the sizes. */
   public CatalogueEntry createEntry(int titleId) {
     return new CatalogueEntry(

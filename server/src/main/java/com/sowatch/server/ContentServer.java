@@ -101,22 +101,17 @@ public final class ContentServer implements AutoCloseable {
     // On a virtual thread, which is not preempted, hashing could keep the scans from running.
     verifier = resources.push(new TitleReadPool(1, MonotonicClock::readMs));
     Files.createDirectories(config.contentDirectory());
-    admission =
-        new UploadAdmission(
-            random.nextLong(), config.slotCount(), credential.readValue().sessionKey());
-    admission.setAccessKeys(accessKeys.readValue());
     AdminClient admin =
         resources.push(
             new AdminClient(
                 config.trackers().shuffleUrls(), () -> credential.readValue().toText()));
     clock = admin.getClock();
-    admission.setClock(clock);
+    admission = createAdmission();
     discovery = resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
     long serverId = credential.readValue().token().peerId();
     Path catalogueFile = CatalogueFile.resolvePath(config.contentDirectory(), serverId);
     catalogue = resources.push(new CatalogueFollower(admin, "server-" + serverId, catalogueFile));
     catalogue.startPolling(FIRST_POLL_TIMEOUT);
-    admission.setStatusReader(this::readStatus);
     content = new ContentDirectory(config.contentDirectory(), verifier, this::findDigest);
     scanner = resources.push(new ContentScanner(content));
     scanner.scanFiles();
@@ -218,6 +213,16 @@ public final class ContentServer implements AutoCloseable {
       throw new IllegalArgumentException("role is " + parsed.token().role() + "; expected SERVER");
     }
     return parsed;
+  }
+
+  private UploadAdmission createAdmission() {
+    var created =
+        new UploadAdmission(
+            random.nextLong(), config.slotCount(), credential.readValue().sessionKey());
+    created.setAccessKeys(accessKeys.readValue());
+    created.setClock(clock);
+    created.setStatusReader(this::readStatus);
+    return created;
   }
 
   private SourceIdentity loadIdentity() throws IOException {

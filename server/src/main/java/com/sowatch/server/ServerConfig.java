@@ -1,6 +1,7 @@
 package com.sowatch.server;
 
 import com.sowatch.admin.AdminSettings;
+import com.sowatch.admin.TitleNames;
 import com.sowatch.configuration.Default;
 import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Arguments;
@@ -94,12 +95,12 @@ public record ServerConfig(
     return isWildcard ? directory : directory.selectFamily(listenAddress.getFamily());
   }
 
-  /** Returns a pattern that matches the names that {@link #copiedTitles} selects. */
+  /** Returns a pattern that matches the NFC names that {@link #copiedTitles} selects. */
   Pattern compileCopiedTitles() {
     return Pattern.compile(
         copiedTitles.stream()
             .map(glob ->
-                Arrays.stream(glob.split("\\*", -1))
+                Arrays.stream(TitleNames.normalizeName(glob).split("\\*", -1))
                     .map(Pattern::quote)
                     .collect(Collectors.joining(".*")))
             .collect(Collectors.joining("|")),

@@ -4,6 +4,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.DivergedTitle;
 import com.sowatch.admin.DivergenceSelection;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleNames;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.server.catalogue.CatalogueFile;
@@ -76,7 +77,10 @@ public final class CatalogueCommand {
             options.followerId,
             readRecords(file).stream()
                 .filter(each ->
-                    options.names.isEmpty() || options.names.contains(each.record().entry().name()))
+                    options.names.isEmpty()
+                        || options.names.stream()
+                            .anyMatch(name ->
+                                TitleNames.isEquivalent(name, each.record().entry().name())))
                 .toList(),
             Set.of());
       }

@@ -265,15 +265,16 @@ public final class AccountService implements AutoCloseable {
 
   private String findTitleName(HttpCall call) throws HttpError {
     String name = call.getQueryParameter("title");
+    Integer titleId = parseTitleId(call);
     if (name != null && !name.isEmpty()) {
       try {
+        name = catalogue.getEffectiveRecords().resolveName(name, titleId);
         TitleRegistration.checkName(name);
       } catch (IllegalArgumentException e) {
         throw new HttpError(404, "no title has that name: " + e.getMessage());
       }
       return name;
     }
-    Integer titleId = parseTitleId(call);
     if (titleId == null) {
       throw new HttpError(400, "the query parameter title is missing");
     }

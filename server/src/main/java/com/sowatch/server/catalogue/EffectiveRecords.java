@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRecord.State;
 import java.util.Comparator;
@@ -26,6 +27,8 @@ public final class EffectiveRecords {
 
   private final ListMultimap<String, TitleRecord> recordsByName = ArrayListMultimap.create(16, 1);
 
+  private final TitleNames names = new TitleNames();
+
   /** The titles whose record is not the trackers'. */
   private final Set<CatalogueEntry> divergedEntries = new HashSet<>();
 
@@ -47,6 +50,7 @@ public final class EffectiveRecords {
     for (TitleRecord record : records.values()) {
       recordsById.put(record.getId(), record);
       recordsByName.put(record.entry().name(), record);
+      names.addName(record.entry().name());
     }
   }
 
@@ -94,6 +98,16 @@ public final class EffectiveRecords {
         .reduce((first, second) -> second.version() > first.version() ? second : first)
         .or(() -> records.stream().max(Comparator.comparingInt(TitleRecord::getId)))
         .orElse(null);
+  }
+
+  /** Returns the stored name that is equivalent to {@code name}, and has a title or that id. */
+  public String resolveName(String name, @Nullable Integer titleId) {
+    return names.resolveName(
+        name,
+        each ->
+            recordsByName.get(each).stream()
+                .anyMatch(
+                    record -> titleId == null ? record.isCurrent() : record.getId() == titleId));
   }
 
   public List<TitleRecord> listRecords() {

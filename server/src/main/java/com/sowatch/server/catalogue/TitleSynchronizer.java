@@ -3,6 +3,7 @@ package com.sowatch.server.catalogue;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleLocation;
+import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.auth.AccessKeys;
@@ -62,7 +63,7 @@ public final class TitleSynchronizer implements AutoCloseable {
   /**
    * The server's part in copying.
    *
-   * @param namePattern matches the names of the titles to copy
+   * @param namePattern matches the NFC names of the titles to copy
    * @param address locates the server, so that it copies from the nearest others
    * @param fileVersions the file that is known under a title id, or null. A damaged one has no
    *     digest
@@ -176,7 +177,7 @@ public final class TitleSynchronizer implements AutoCloseable {
   private boolean isSelected(@Nullable TitleRecord record) {
     return record != null
         && record.isAvailable()
-        && settings.namePattern.matcher(record.entry().name()).matches();
+        && settings.namePattern.matcher(TitleNames.normalizeName(record.entry().name())).matches();
   }
 
   private @Nullable TitleRecord findRecord(int titleId) {

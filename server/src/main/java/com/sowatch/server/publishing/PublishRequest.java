@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record PublishRequest(
     Path path, String name, OptionalInt pieceBytes, OptionalDouble bitsPerSecond) {
+  PublishRequest withName(String newName) {
+    return new PublishRequest(path, newName, pieceBytes, bitsPerSecond);
+  }
+
   TitleSource readSource(@Nullable CatalogueEntry existing) throws IOException {
     if (TitleFileSource.isTitleFile(path)) {
       return TitleFileSource.readSource(path, pieceBytes);

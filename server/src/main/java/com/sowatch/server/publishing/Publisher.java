@@ -5,6 +5,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.RegistrationBatch;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.http.HttpError;
@@ -120,28 +121,41 @@ public final class Publisher {
   public void publishTitles(List<PublishRequest> requests, Consumer<Result> listener)
       throws IOException {
     digests = requests.size() > 1 ? new SourceDigests(contentDirectory) : null;
-    checkRequests(requests);
+    List<PublishRequest> resolved = checkRequests(requests);
     try (var lock = new StagingLock(contentDirectory);
         ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
       try {
-        runPipeline(requests, lock.getRunId(), executor, listener);
+        runPipeline(resolved, lock.getRunId(), executor, listener);
       } finally {
         executor.shutdownNow();
       }
     }
   }
 
-  /** Reports all invalid titles together, because each run reads the whole library. */
-  private void checkRequests(List<PublishRequest> requests) throws IOException {
+  /**
+   * Returns the requests under their stored names. It reports all invalid titles together, because
+   * each run reads the whole library.
+   */
+  private List<PublishRequest> checkRequests(List<PublishRequest> requests) throws IOException {
     if (requests.size() == 1) {
       checkName(requests.getFirst()); // The lookup of a single title puts its name in a URL.
     }
     fetchEntries(requests);
     Map<String, Path> pathsByName = new HashMap<>();
     List<IOException> failures = new ArrayList<>();
-    for (PublishRequest request : requests) {
+    var names = new TitleNames();
+    entriesByName.keySet().forEach(names::addName);
+    List<PublishRequest> resolved = new ArrayList<>();
+    for (PublishRequest given : requests) {
       try {
-        checkName(request);
+        checkName(given);
+        names.addName(given.name());
+        PublishRequest request =
+            given.withName(
+                names.resolveName(
+                    given.name(),
+                    name -> entriesByName.containsKey(name) || pathsByName.containsKey(name)));
+        resolved.add(request);
         Path other = pathsByName.put(request.name(), request.path());
         if (other != null) {
           throw new IOException("%s and %s have the same name".formatted(other, request.path()));
@@ -156,6 +170,7 @@ public final class Publisher {
           ? failures.getFirst()
           : new InvalidTitlesException(failures, requests.size());
     }
+    return resolved;
   }
 
   private static void checkName(PublishRequest request) throws IOException {
@@ -294,7 +309,7 @@ public final class Publisher {
       String name = title.request.name();
       CatalogueEntry entry =
           Objects.requireNonNull(registered.getOrDefault(name, entriesByName.get(name)));
-      if (!TitleRegistration.fromEntry(entry).equals(title.registration)) {
+      if (!TitleRegistration.fromEntry(entry).withName(name).equals(title.registration)) {
         // The batch's other titles are registered now, and so need their files.
         conflict = title.request.describeConflict("other content");
         continue;
@@ -358,9 +373,11 @@ public final class Publisher {
     if (!registrations.isEmpty()) {
       Integer seconds = replacedRetention == null ? null : (int) replacedRetention.toSeconds();
       try {
-        admin
-            .registerTitles(new RegistrationBatch(registrations, seconds))
-            .forEach(entry -> entries.put(entry.name(), entry));
+        List<CatalogueEntry> results =
+            admin.registerTitles(new RegistrationBatch(registrations, seconds));
+        for (int index = 0; index < results.size(); index++) {
+          entries.put(registrations.get(index).name(), results.get(index));
+        }
       } catch (HttpError e) {
         if (isRequired || e.getStatus() != 403) {
           throw e;

@@ -62,7 +62,9 @@ public final class CatalogueRoutes {
         "/v1/catalogue/records",
         call -> {
           String name = call.getQueryParameter("name");
-          return name == null ? catalogue.listRecords() : catalogue.listRecords(name);
+          return name == null
+              ? catalogue.listRecords()
+              : catalogue.listRecords(catalogue.resolveName(name));
         });
     addJsonRoute(
         http, "GET", "/v1/catalogue/unavailable-ids", Access.PUBLIC, this::listUnavailableIds);
@@ -78,7 +80,7 @@ public final class CatalogueRoutes {
       throws IOException, InterruptedException {
     TitleRegistration registration = call.readJson(TitleRegistration.class);
     CatalogueEntry entry = registerTitles(guard, List.of(registration), null).getFirst();
-    if (!entry.equals(registration.createEntry(entry.title().id()))) {
+    if (!entry.equals(registration.withName(entry.name()).createEntry(entry.title().id()))) {
       throw new HttpError(
           409, "title \"" + entry.name() + "\" is registered with other content; use a new name");
     }
@@ -107,7 +109,7 @@ public final class CatalogueRoutes {
     if (!catalogue.changeState(guard, name, TitleRecord.State.DELETED)) {
       throw Routes.describeUnknownTitle(name);
     }
-    return catalogue.listRecords(name);
+    return catalogue.listRecords(catalogue.resolveDeletedName(name));
   }
 
   /** No viewer has the id 0, so its pass proves that the caller has the access keys. */

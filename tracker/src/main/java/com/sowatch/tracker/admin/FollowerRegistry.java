@@ -90,9 +90,10 @@ public final class FollowerRegistry {
 
   /** Returns who has not confirmed the withdrawal of {@code name}, or of any if that is null. */
   List<UnconfirmedFollower> listUnconfirmed(@Nullable String name) {
+    String storedName = name == null ? null : catalogue.resolveName(name);
     List<Map.Entry<String, Long>> withdrawals =
         catalogue.getWithdrawalSequences().entrySet().stream()
-            .filter(withdrawal -> name == null || withdrawal.getKey().equals(name))
+            .filter(withdrawal -> name == null || withdrawal.getKey().equals(storedName))
             .sorted(Collections.reverseOrder(Map.Entry.comparingByValue()))
             .limit(MAX_NAME_COUNT)
             .toList();

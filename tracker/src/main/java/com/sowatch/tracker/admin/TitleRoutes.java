@@ -8,6 +8,7 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.FleetStatus;
 import com.sowatch.admin.SplitRequest;
 import com.sowatch.admin.TitleLocation;
+import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ranking.Explanation;
@@ -159,13 +160,17 @@ public final class TitleRoutes {
 
   /** Until a server has a name's new title, viewers get the one that it replaced. */
   private TitleLocation locateTitle(HttpCall call) throws IOException, InterruptedException {
-    String name = call.getPathParameter("name");
     String idText = call.getQueryParameter("id");
     int titleId =
         idText == null
             ? Routes.requireTitle(catalogue, call).title().id()
             : (int) Routes.parseNumber("id", idText, 0, Limits.MAX_TITLE_ID);
     TitleRecord record = catalogue.findRecord(titleId);
+    String requestedName = call.getPathParameter("name");
+    String name =
+        record != null && TitleNames.isEquivalent(requestedName, record.entry().name())
+            ? record.entry().name()
+            : catalogue.resolveName(requestedName);
     if (record == null || !record.entry().name().equals(name)) {
       // The shards know only ids, so they cannot locate a diverged title whose id is reused.
       boolean isReused = record != null;

@@ -5,6 +5,7 @@ import com.sowatch.admin.CataloguePoll;
 import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.CatalogueUpdate;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.protocol.Json;
@@ -59,7 +60,12 @@ public final class Catalogue {
     return runEdit(edit -> {
       List<CatalogueEntry> entries = new ArrayList<>();
       Map<Integer, Integer> successorIds = new LinkedHashMap<>();
-      for (TitleRegistration registration : registrations) {
+      TitleNames names = index.getNames();
+      for (TitleRegistration requested : registrations) {
+        names.addName(requested.name()); // A later one of this batch may be equivalent.
+        TitleRegistration registration =
+            requested.withName(
+                names.resolveName(requested.name(), name -> edit.findCurrentRecord(name) != null));
         TitleRecord previous = edit.findCurrentRecord(registration.name());
         entries.add(registerTitle(edit, guard, registration, retention));
         TitleRecord current = edit.findCurrentRecord(registration.name());
@@ -104,9 +110,13 @@ public final class Catalogue {
    * Changes the state of a name's title and of those that it replaced, and returns whether the name
    * has one. A deleted name may be deleted again. A withdrawal covers diverged titles too.
    */
-  public boolean changeState(WriteGuard guard, String name, TitleRecord.State state)
+  public boolean changeState(WriteGuard guard, String requestedName, TitleRecord.State state)
       throws InterruptedException {
     return runEdit(edit -> {
+      String name =
+          state == TitleRecord.State.DELETED
+              ? resolveDeletedName(requestedName)
+              : resolveName(requestedName);
       if (edit.hasClaimedName(guard, name)) {
         return true;
       }
@@ -225,12 +235,31 @@ public final class Catalogue {
     return ids;
   }
 
+  /** Returns the stored name that is equivalent to {@code name}, preferring one with a title. */
+  public String resolveName(String name) {
+    TitleNames names = index.getNames();
+    String resolved = names.resolveName(name, this::hasTitle);
+    return hasTitle(resolved)
+        ? resolved
+        : names.resolveName(name, each -> !listRecords(each).isEmpty());
+  }
+
+  /** An exact match wins, or a repeated deletion would go on to an equivalent name's title. */
+  public String resolveDeletedName(String name) {
+    return listRecords(name).isEmpty() ? resolveName(name) : name;
+  }
+
+  private boolean hasTitle(String name) {
+    return store.getValue(CatalogueIndex.ENTRY_PREFIX + name) != null
+        || index.listDivergedRecords(name).stream().anyMatch(DivergedRecord::isPending);
+  }
+
   /** Returns a title's entry or null. Only a miss needs the control group. */
   public @Nullable CatalogueEntry findTitle(String name) throws InterruptedException {
-    if (store.getValue(CatalogueIndex.ENTRY_PREFIX + name) == null) {
+    if (store.getValue(CatalogueIndex.ENTRY_PREFIX + resolveName(name)) == null) {
       store.confirmCopy();
     }
-    String text = store.getValue(CatalogueIndex.ENTRY_PREFIX + name);
+    String text = store.getValue(CatalogueIndex.ENTRY_PREFIX + resolveName(name));
     return text == null ? null : Json.MAPPER.readValue(text, CatalogueEntry.class);
   }
 

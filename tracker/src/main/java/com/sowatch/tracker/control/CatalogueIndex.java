@@ -6,6 +6,7 @@ import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.CataloguePoll;
 import com.sowatch.admin.CataloguePosition;
+import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Json;
@@ -72,6 +73,7 @@ final class CatalogueIndex {
       new TreeMap<>(Comparator.comparingLong(Order::sequence).thenComparingInt(Order::titleId));
   private final SetMultimap<String, Integer> idsByName =
       MultimapBuilder.hashKeys().treeSetValues().build();
+  private final TitleNames names = new TitleNames();
   private final Set<Integer> replacedIds = new TreeSet<>();
   private final Set<Integer> unavailableIds = new HashSet<>();
   private final Map<Integer, Long> undoTimesNs = new HashMap<>();
@@ -117,6 +119,12 @@ final class CatalogueIndex {
   synchronized List<TitleRecord> listRecords(String name) {
     applyChanges();
     return streamRecords(idsByName.get(name)).map(StoredRecord::record).toList();
+  }
+
+  /** Returns the names of all records, diverged ones too. */
+  synchronized TitleNames getNames() {
+    applyChanges();
+    return names;
   }
 
   /** Returns the titles that have been replaced and not yet deleted, by id. */
@@ -257,7 +265,7 @@ final class CatalogueIndex {
       String key = entry.key();
       String value = entry.value();
       if (key.startsWith(DivergedRecord.KEY_PREFIX)) {
-        divergence.applyEntry(entry);
+        divergence.applyEntry(entry, names);
         unavailableIdsCopy = null;
         withdrawalSequences = null;
       } else if (value != null && key.startsWith(RECORD_PREFIX)) {
@@ -333,6 +341,7 @@ final class CatalogueIndex {
     }
     recordsByOrder.put(new Order(stored.sequence(), titleId), stored);
     idsByName.put(record.entry().name(), titleId);
+    names.addName(record.entry().name());
     if (record.version() > 0) {
       stateLog = null;
       withdrawalSequences = null;

@@ -101,8 +101,12 @@ public final class Divergence {
    * records, and returns those names.
    */
   public List<DivergedTitle> resolveTitles(
-      WriteGuard guard, DivergenceSelection selection, boolean isImport)
+      WriteGuard guard, DivergenceSelection requested, boolean isImport)
       throws InterruptedException {
+    var selection =
+        new DivergenceSelection(
+            requested.names().stream().map(this::resolvePendingName).collect(Collectors.toSet()),
+            requested.followerId());
     List<DivergedTitle> titles =
         catalogue.runEdit(edit ->
             edit.getDraft().claimSubject(guard, SUBJECT)
@@ -152,6 +156,14 @@ public final class Divergence {
     return List.of(
         Json.MAPPER.readValue(
             Objects.requireNonNull(edit.readValue(RESOLUTION_KEY)), DivergedTitle[].class));
+  }
+
+  private String resolvePendingName(String name) {
+    return index
+        .getNames()
+        .resolveName(
+            name,
+            each -> index.listDivergedRecords(each).stream().anyMatch(DivergedRecord::isPending));
   }
 
   /** A discard for one follower spares what another has reported too. */

@@ -2,6 +2,7 @@ package com.sowatch.tracker.control;
 
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
+import com.sowatch.admin.TitleNames;
 import com.sowatch.protocol.Json;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,7 @@ final class DivergenceIndex {
   private final Map<String, DivergedRecord> unavailableRecords = new HashMap<>();
   private @Nullable List<DivergedRecord> pendingRecords;
 
-  void applyEntry(ControlTable.Entry entry) {
+  void applyEntry(ControlTable.Entry entry, TitleNames names) {
     String key = entry.key();
     DivergedRecord previous = recordsByKey.remove(key);
     if (previous != null) {
@@ -26,6 +27,7 @@ final class DivergenceIndex {
     if (entry.value() != null) {
       DivergedRecord record = Json.MAPPER.readValue(entry.value(), DivergedRecord.class);
       recordsByKey.put(key, record);
+      names.addName(record.getName());
       recordsByName.put(record.getName(), key, record);
       if (record.withdrawalSequence() > 0
           || (!record.isPending() && !record.signed().record().isAvailable())) {
