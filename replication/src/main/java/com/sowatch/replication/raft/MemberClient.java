@@ -51,9 +51,9 @@ final class MemberClient {
     }
 
     byte[] encode() {
-      ByteBuffer buffer = startRequest(groupId, memberIds.size() * Integer.BYTES);
-      memberIds.forEach(buffer::putInt);
-      return buffer.array();
+      ByteBuffer ids = ByteBuffer.allocate(memberIds.size() * Integer.BYTES);
+      memberIds.forEach(ids::putInt);
+      return startRequest(groupId, ids.capacity()).put(ids.flip()).array();
     }
   }
 
