@@ -170,7 +170,7 @@ final class Workloads {
                       old -> old.replace("available", "withdrawn"),
                       usesHttp
                           ? List.of("PUT", withdrawalPath)
-                          : List.of("policy", "withdraw-title", name));
+                          : List.of("policy", "withdraw-title", name, "--wait=0"));
               case 2 ->
                   new Write(
                       "",

@@ -74,7 +74,7 @@ class RestoreTest {
     try (var cluster = new ReleasedCluster(directory)) {
       cluster.startTrackers();
       cluster.waitUntilReady();
-      cluster.runner.runCommand("policy", "withdraw-title", "series");
+      cluster.runner.runCommand("policy", "withdraw-title", "series", "--wait=0");
 
       assertThat(
               cluster

@@ -153,7 +153,7 @@ class AdminApiTest {
     CommandRunner runner = single.runner;
     String original = runner.runCommand("policy", "show");
 
-    runner.runCommand("policy", "withdraw-title", "film");
+    runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
     assertStatus(single.client, "GET /v1/titles/film/location?address=10.0.0.1", "", 410);
     assertThat(runner.runCommand("policy", "block-peer", 7, "--force")).contains("- 7");
     assertThat(runner.runCommand("policy", "server-price", 3.5)).contains("3.5");

@@ -41,7 +41,7 @@ class ReusedNameTest {
     try (var single = new SingleTracker(directory, false);
         var _ = new SingleTrackerRoles(single).startServer()) {
       publishFilm(single, "first");
-      single.runner.runCommand("policy", "withdraw-title", "film");
+      single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
       try (var service = new SingleTrackerRoles(single).startAccountService("")) {
         var account = new HttpAccountClient(service.getUri());
         var credential = account.fetchCredential(null).credential();

@@ -266,7 +266,7 @@ class ServerOperationTest {
     TitleDescriptor film = fetchDescriptor(resources.push(roles.startAccountService("")));
     installForeignCredential();
     awaitReadiness("the trackers reject the credential");
-    single.runner.runCommand("policy", "withdraw-title", "film");
+    single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
     awaitPieceStatus(film, 410);
     server.close();
     ContentServer restarted = startServer(Map.of());
@@ -282,7 +282,7 @@ class ServerOperationTest {
   void serverWithARejectedCredentialLearnsOfAnUndo() throws Exception {
     publishFilm();
     TitleDescriptor film = fetchDescriptor(resources.push(roles.startAccountService("")));
-    single.runner.runCommand("policy", "withdraw-title", "film");
+    single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
     awaitPieceStatus(film, 410);
     installForeignCredential();
     awaitReadiness("the trackers reject the credential");
@@ -308,7 +308,7 @@ class ServerOperationTest {
     String credential = "--credential-file=" + single.runner.credentialFile();
     await()
         .atMost(TIMEOUT)
-        .untilAsserted(() -> runLocal("policy", "withdraw-title", "film", trackers, credential));
+        .untilAsserted(() -> runLocal("policy", "withdraw-title", "film", "--wait=0", trackers, credential));
     awaitPieceStatus(film, 410);
 
     server.close();
@@ -426,7 +426,7 @@ class ServerOperationTest {
     await().atMost(TIMEOUT).until(() -> fetchDescriptor(service).title().id() == 1);
     // Without a server for the successor, the state that follows each undo lasts.
     Files.delete(directory.resolve("content/1.title"));
-    single.runner.runCommand("policy", "withdraw-title", "film");
+    single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
     single.runner.runCommand("policy", "withdraw-title", "film", "--undo");
     var account = new HttpAccountClient(service.getUri());
     var credential = account.fetchCredential(null).credential();

@@ -34,7 +34,7 @@ class StaleAccountServiceTest {
           Files.writeString(directory.resolve("film"), "first"),
           Files.writeString(directory.resolve("withdrawn"), "second"),
           "--content-directory=" + directory.resolve("content"));
-      single.runner.runCommand("policy", "withdraw-title", "withdrawn");
+      single.runner.runCommand("policy", "withdraw-title", "withdrawn", "--wait=0");
       try (var service = new SingleTrackerRoles(single).startAccountService("")) {
         awaitResponse(service.getUri(), "film", 200, false);
         awaitResponse(service.getUri(), "withdrawn", 410, false);

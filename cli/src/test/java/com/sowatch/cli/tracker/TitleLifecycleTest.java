@@ -96,7 +96,7 @@ class TitleLifecycleTest {
     TitleDescriptor film = account.fetchDescriptor("film", credential);
     TitleDescriptor other = account.fetchDescriptor("other", credential);
 
-    single.runner.runCommand("policy", "withdraw-title", "film");
+    single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
     awaitCondition().until(() -> requestStatus(server, film, "pieces/0") == 410);
     assertThat(requestStatus(server, film, "manifest")).isEqualTo(410);
     assertThat(single.runner.runCommand("title", "list", "--withdrawn"))
@@ -106,7 +106,7 @@ class TitleLifecycleTest {
     single.runner.runCommand("policy", "withdraw-title", "film", "--undo");
     assertThat(readTitle(startViewer().openTitle("film"))).isEqualTo(createContent(1));
 
-    single.runner.runCommand("policy", "withdraw-title", "film");
+    single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
     awaitCondition().until(() -> requestStatus(server, film, "pieces/0") == 410);
 
     server.close();
@@ -125,7 +125,7 @@ class TitleLifecycleTest {
     TitleDescriptor film = account.fetchDescriptor("film", credential);
     account.fetchDescriptor("other", credential);
 
-    single.runner.runCommand("policy", "withdraw-title", "film");
+    single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
     // The service polls every 5 s. A request would itself empty its cache of locations.
     Thread.sleep(Duration.ofSeconds(8));
     single.stopTracker();
@@ -149,7 +149,7 @@ class TitleLifecycleTest {
     single.waitUntilReady();
     publishTitle("later", 2);
     int laterId = single.client.getTitle("later").title().id();
-    single.runner.runCommand("policy", "withdraw-title", "film");
+    single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
     awaitCondition().until(() -> requestStatus(server, film, "manifest") == 410);
 
     single.stopTracker();
@@ -258,7 +258,7 @@ class TitleLifecycleTest {
     assertThat(account.renewDescriptor(first, credential).title()).isEqualTo(first.title());
     assertThat(readTitle(playing)).isEqualTo(createContent(1));
 
-    single.runner.runCommand("policy", "withdraw-title", "film");
+    single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
     publishTitle("film", 3, "--replace", "--keep-hours=0");
     awaitCondition().until(() -> Files.notExists(directory.resolve("content-1/1.title")));
     assertThat(single.client.listTitleRecords())
@@ -426,7 +426,7 @@ class TitleLifecycleTest {
   @Execution(ExecutionMode.CONCURRENT)
   void publishingSaysThatATitleStaysWithdrawn() throws Exception {
     publishTitle("video", 1);
-    single.runner.runCommand("policy", "withdraw-title", "video");
+    single.runner.runCommand("policy", "withdraw-title", "video", "--wait=0");
 
     assertThat(
             single
@@ -453,7 +453,7 @@ class TitleLifecycleTest {
       film = account.fetchDescriptor("film", credential);
       account.fetchDescriptor("other", credential);
     }
-    single.runner.runCommand("policy", "withdraw-title", "film");
+    single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
     awaitCondition().until(() -> requestStatus(server, film, "pieces/0") == 410);
     single.stopTracker();
 
@@ -486,7 +486,7 @@ class TitleLifecycleTest {
       new HttpAccountClient(service.getUri()).fetchDescriptor("film", credential);
     }
     server.close();
-    single.runner.runCommand("policy", "withdraw-title", "film");
+    single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
     single.stopTracker();
 
     account = new HttpAccountClient(resources.push(AccountService.start(config)).getUri());
