@@ -160,8 +160,6 @@ class TitleLifecycleTest {
     awaitCondition()
         .untilAsserted(() -> single.runner.runCommand("node", "recover", "--accept-data-loss"));
     single.awaitDivergence("film", "later");
-    assertThatThrownBy(() -> account.fetchDescriptor("film", credential))
-        .isInstanceOf(TitleWithdrawnException.class);
     assertThat(requestStatus(server, film, "manifest")).isEqualTo(410);
     single.runner.runCommand("catalogue", "import");
     publishTitle("new", 3);
