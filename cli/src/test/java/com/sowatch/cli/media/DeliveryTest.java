@@ -262,7 +262,8 @@ class DeliveryTest {
       SeekableByteChannel channel = title.openChannel();
       channel.read(ByteBuffer.allocate(1));
       title.playByClock(0);
-      CommandRunner.forCluster(cluster).runCommand("policy", "withdraw-title", "withdrawn", "--wait=0");
+      CommandRunner.forCluster(cluster)
+          .runCommand("policy", "withdraw-title", "withdrawn", "--wait=0");
       await().atMost(Duration.ofMinutes(2)).until(() -> !title.isOpen());
 
       assertThatThrownBy(() -> channel.read(ByteBuffer.allocate(1)))

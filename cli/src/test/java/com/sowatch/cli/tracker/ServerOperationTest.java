@@ -308,7 +308,8 @@ class ServerOperationTest {
     String credential = "--credential-file=" + single.runner.credentialFile();
     await()
         .atMost(TIMEOUT)
-        .untilAsserted(() -> runLocal("policy", "withdraw-title", "film", "--wait=0", trackers, credential));
+        .untilAsserted(
+            () -> runLocal("policy", "withdraw-title", "film", "--wait=0", trackers, credential));
     awaitPieceStatus(film, 410);
 
     server.close();
@@ -387,7 +388,9 @@ class ServerOperationTest {
     foundNewCluster(ports.getAddress(1), "--from", backup);
     resources.push(roles.startServer("health_address: " + ports.getAddress(0)));
     awaitReadiness("\"ready\"");
-    await().atMost(TIMEOUT).until(() -> single.runner.tryCommand("status").output().contains("diverged"));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> single.runner.tryCommand("status").output().contains("diverged"));
     single.runner.runCommand("catalogue", "discard");
 
     publishFilm();
