@@ -178,10 +178,7 @@ public final class AdminClient implements AutoCloseable {
       String followerId, List<SignedTitleRecord> records, Set<String> withdrawnNames)
       throws IOException {
     List<SignedTitleRecord> pending = new ArrayList<>();
-    for (int start = 0; start < records.size(); start += SignedTitleRecord.MAX_BATCH_SIZE) {
-      List<SignedTitleRecord> batch =
-          records.subList(
-              start, Math.min(records.size(), start + SignedTitleRecord.MAX_BATCH_SIZE));
+    for (List<SignedTitleRecord> batch : DivergenceReport.partitionRecords(records)) {
       Set<String> names =
           batch.stream()
               .map(signed -> signed.record().entry().name())

@@ -1,9 +1,13 @@
 package com.sowatch.admin;
 
 import com.sowatch.protocol.Arguments;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /**
  * Records of a follower that the catalogue does not include.
@@ -19,5 +23,25 @@ public record DivergenceReport(
     }
     Arguments.checkRange(
         "the size of records", records.size(), 1, SignedTitleRecord.MAX_BATCH_SIZE);
+  }
+
+  /** Keeps a name's records in one batch if they fit, since an import judges them together. */
+  public static List<List<SignedTitleRecord>> partitionRecords(List<SignedTitleRecord> records) {
+    Map<String, List<SignedTitleRecord>> recordsByName =
+        records.stream().collect(Collectors.groupingBy(signed -> signed.record().entry().name()));
+    List<List<SignedTitleRecord>> batches = new ArrayList<>();
+    for (List<SignedTitleRecord> nameRecords : recordsByName.values()) {
+      for (List<SignedTitleRecord> part :
+          nameRecords.stream()
+              .gather(Gatherers.windowFixed(SignedTitleRecord.MAX_BATCH_SIZE))
+              .toList()) {
+        if (batches.isEmpty()
+            || batches.getLast().size() + part.size() > SignedTitleRecord.MAX_BATCH_SIZE) {
+          batches.add(new ArrayList<>());
+        }
+        batches.getLast().addAll(part);
+      }
+    }
+    return batches;
   }
 }

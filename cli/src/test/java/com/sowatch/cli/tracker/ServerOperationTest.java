@@ -440,9 +440,8 @@ class ServerOperationTest {
         .ignoreExceptions()
         .until(() -> account.renewDescriptor(replaced, credential).title().id() == 0);
 
-    // A service that has polled the successor's record names its former server after 7 s.
     try {
-      assertThat(fetchDescriptor(service).title().id()).isOne();
+      assertThat(fetchDescriptor(service).title().id()).isOne(); // With its former server.
     } catch (IOException e) {
       assertThat(e).hasMessageContaining("no server");
     }

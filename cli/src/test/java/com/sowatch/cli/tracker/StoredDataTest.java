@@ -44,11 +44,11 @@ class StoredDataTest {
   void refusesAnUnknownFormatByName() throws IOException {
     Path file = Files.createDirectory(directory.resolve("data")).resolve("control-table.gz");
     try (var output = new GZIPOutputStream(Files.newOutputStream(file))) {
-      output.write("{\"format\": \"sowatch-control-table/2\"}".getBytes(UTF_8));
+      output.write("{\"format\": \"sowatch-control-table/3\"}".getBytes(UTF_8));
     }
 
     assertThatThrownBy(() -> new SingleTracker(directory, false))
-        .hasMessageContaining(file + ": format \"sowatch-control-table/2\" is unknown");
+        .hasMessageContaining(file + ": format \"sowatch-control-table/3\" is unknown");
   }
 
   private static int registerTitle(SingleTracker single, String name) throws IOException {

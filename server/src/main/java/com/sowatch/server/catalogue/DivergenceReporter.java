@@ -2,6 +2,7 @@ package com.sowatch.server.catalogue;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueUpdate;
+import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.SignedTitleRecord;
 import java.io.IOException;
 import java.util.HashSet;
@@ -18,7 +19,7 @@ final class DivergenceReporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(DivergenceReporter.class);
 
   /** Between two polls, so that a large report delays no withdrawal. */
-  private static final int MAX_STEP_RECORD_COUNT = 4 * SignedTitleRecord.MAX_BATCH_SIZE;
+  private static final int MAX_STEP_BATCH_COUNT = 4;
 
   /** A rollback can lose a report without a trace in the polls, so reports are repeated. */
   private static final int MIN_REPEAT_INTERVAL_MS = 60_000;
@@ -53,12 +54,12 @@ final class DivergenceReporter {
       repeatMs =
           nowMs + MIN_REPEAT_INTERVAL_MS + (long) REPEAT_INTERVAL_MS_PER_RECORD * diverged.size();
     }
+    List<List<SignedTitleRecord>> batches =
+        DivergenceReport.partitionRecords(
+            diverged.stream().filter(signed -> !reportedRecords.contains(signed)).toList());
     List<SignedTitleRecord> records =
-        diverged.stream()
-            .filter(signed -> !reportedRecords.contains(signed))
-            .limit(MAX_STEP_RECORD_COUNT)
-            .toList();
-    hasBacklog = records.size() == MAX_STEP_RECORD_COUNT;
+        batches.stream().limit(MAX_STEP_BATCH_COUNT).flatMap(List::stream).toList();
+    hasBacklog = batches.size() > MAX_STEP_BATCH_COUNT;
     List<SignedTitleRecord> pending =
         admin.reportDivergedRecords(followerId, records, copy.getContent().withdrawnNames());
     if (!pending.isEmpty() && reportedRecords.isEmpty()) {

@@ -219,10 +219,10 @@ public final class Divergence {
     TitleRecord record = signed.record();
     return edit.listSuccession(record.entry().name()).stream()
         .anyMatch(own ->
-            own.getId() == record.getId() || !signed.writeIds().isEmpty()
+            (own.getId() == record.getId() || !signed.writeIds().isEmpty())
                 ? own.toUnsigned().includes(signed)
-                : edit.readValue(RENUMBERED_PREFIX + own.getId()) != null
+                : (edit.readValue(RENUMBERED_PREFIX + own.getId()) != null
                     && record.hasEqualContent(own.record())
-                    && !record.isNewerThan(own.record()));
+                    && !record.isNewerThan(own.record())));
   }
 }

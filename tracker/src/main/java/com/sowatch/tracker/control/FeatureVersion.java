@@ -17,7 +17,7 @@ public final class FeatureVersion {
   static final int CURRENT = 1;
 
   private static final Logger LOG = LoggerFactory.getLogger(FeatureVersion.class);
-  private static final NodeRpc.Method<Boolean, Integer> GET_VERSION =
+  static final NodeRpc.Method<Boolean, Integer> GET_VERSION =
       new NodeRpc.Method<>(
           "node.featureVersion", Boolean.class, Integer.class, Duration.ofSeconds(1));
 

@@ -12,14 +12,19 @@ import tools.jackson.databind.JsonNode;
 final class TableFormat {
   private static final String FORMAT = "sowatch-control-table/1";
 
+  /** Has the same fields. Release dc6fd203 refuses it, and so cannot write after an upgrade. */
+  private static final String UPGRADED_FORMAT = "sowatch-control-table/2";
+
   private record Document(String format, ControlTable.Page table) {}
 
   private TableFormat() {}
 
   static byte[] encodeTable(ControlTable.Page table) throws IOException {
+    boolean isUpgraded =
+        table.entries().stream().anyMatch(entry -> entry.key().equals(FeatureVersion.KEY));
     var bytes = new ByteArrayOutputStream();
     try (var output = new GZIPOutputStream(bytes)) {
-      output.write(Json.toBytes(new Document(FORMAT, table)));
+      output.write(Json.toBytes(new Document(isUpgraded ? UPGRADED_FORMAT : FORMAT, table)));
     }
     return bytes.toByteArray();
   }
@@ -37,7 +42,9 @@ final class TableFormat {
   /** Like {@link #decodeTable}, after decompression. */
   static ControlTable.Page parseTable(byte[] json) {
     JsonNode document = Json.MAPPER.readTree(json);
-    checkFormat(document, FORMAT);
+    if (!document.path("format").asString("").equals(FORMAT)) {
+      checkFormat(document, UPGRADED_FORMAT);
+    }
     return Json.MAPPER.treeToValue(document, Document.class).table();
   }
 

@@ -4,18 +4,24 @@ import static com.sowatch.admin.TitleRecord.State.AVAILABLE;
 import static com.sowatch.admin.TitleRecord.State.DELETED;
 import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.admin.DivergedTitle;
 import com.sowatch.admin.DivergenceSelection;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +65,26 @@ class CatalogueMigrationTest {
     assertThat(Json.MAPPER.readValue(node.store.getValue("policy"), ShardPolicy.class))
         .isEqualTo(policy);
     assertThat(node.store.getValues("titles/publication/")).isEmpty();
+  }
+
+  @Test
+  void catalogueIsNeitherWrittenNorPolledUntilEveryMemberIsUpgraded() throws Exception {
+    List<TrackerNode> members = Stream.of(1, 2, 3).map(CatalogueMigrationTest::createNode).toList();
+    group.writeValue(ControlPlane.LAYOUT_KEY, Json.toText(Layout.foundCluster(members, 1)));
+    group.writeValue(FeatureVersion.KEY, null);
+    group.outdatedNodeIds.add(3);
+
+    assertThatThrownBy(() -> node.publishTitle("film", 1)).hasMessageContaining("nodes [3]");
+    assertThatThrownBy(() -> server.pollNode(node)).hasMessageContaining("nodes [3]");
+    assertThat(CatalogueMigration.isComplete(node.store)).isFalse();
+    group.outdatedNodeIds.clear();
+    node.publishTitle("film", 1);
+    group.outdatedNodeIds.add(2); // A later outage pauses nothing.
+    node.publishTitle("series", 1);
+
+    assertThat(server.pollNode(node).records()).hasSize(2);
+    var backup = new ByteArrayInputStream(ControlBackup.encodeTable(node.store));
+    assertThat(new GZIPInputStream(backup).readAllBytes()).asString().contains("control-table/2");
   }
 
   @Test
@@ -115,6 +141,12 @@ class CatalogueMigrationTest {
     assertThat(node.resolveTitles(DivergenceSelection.ALL, true).getFirst().commands())
         .contains("sowatch title delete film");
     assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
+  }
+
+  private static TrackerNode createNode(int id) {
+    Endpoint address = Endpoint.fromIpv4(id, 1);
+    return new TrackerNode(
+        id, TrackerNode.State.ACTIVE, null, address, List.of(address), null, URI.create("x"));
   }
 
   private static TitleRecord createRecord(

@@ -16,16 +16,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** A control leader's table, and real stores that reach it through messengers with faults. */
 final class MockControlGroup implements AutoCloseable {
   final ControlTable table = new ControlTable();
+
+  /** The nodes that answer as release dc6fd203 does. */
+  final Set<Integer> outdatedNodeIds = ConcurrentHashMap.newKeySet();
+
   private final Path directory;
   private final List<Node> nodes = new ArrayList<>();
 
@@ -108,6 +115,11 @@ final class MockControlGroup implements AutoCloseable {
     @Override
     public CompletableFuture<byte[]> sendRequest(
         int nodeId, String name, byte[] request, Duration timeout) {
+      if (name.equals(FeatureVersion.GET_VERSION.name())) {
+        return outdatedNodeIds.contains(nodeId)
+            ? CompletableFuture.failedFuture(new ReplicationException("no handler"))
+            : CompletableFuture.completedFuture(Json.toBytes(FeatureVersion.CURRENT));
+      }
       try {
         return CompletableFuture.completedFuture(Json.toBytes(answerRequest(name, request)));
       } catch (Exception e) {
@@ -163,7 +175,7 @@ final class MockControlGroup implements AutoCloseable {
 
   /** Writes as a tracker of an earlier release does. */
   void writeValue(String key, String value) {
-    table.applyTransaction(new Transaction(Map.of(), Map.of(key, value)));
+    table.applyTransaction(new Transaction(Map.of(), Collections.singletonMap(key, value)));
   }
 
   void forceRecovery() {
