@@ -5,7 +5,6 @@ import com.sowatch.admin.TitleRecord;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.server.content.ContentDirectory;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +53,7 @@ final class TitleReport {
 
   /** Returns the titles that follow a replaced title of their name whose retention has ended. */
   static Set<CatalogueEntry> findSuccessors(CatalogueFollower catalogue) {
-    long nowSecond = Instant.now().getEpochSecond();
+    long nowSecond = catalogue.readTrackerTime().getEpochSecond();
     List<TitleRecord> records =
         catalogue.getCopy().getFollowedRecords().stream()
             .filter(record -> record.state() != TitleRecord.State.DELETED)

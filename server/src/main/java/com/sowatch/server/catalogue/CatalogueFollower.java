@@ -12,6 +12,7 @@ import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -135,6 +136,11 @@ public final class CatalogueFollower implements AutoCloseable {
   /** Returns the time since any tracker answered a poll, or since the start. */
   public Duration getSilence() {
     return Duration.ofMillis(clockMs.getAsLong() - answerMs);
+  }
+
+  /** Returns the time by which the records' retentions end. */
+  public Instant readTrackerTime() {
+    return admin.getClock().instant();
   }
 
   public CatalogueCopy getCopy() {
