@@ -35,6 +35,7 @@ A title that is not imported leaves a file under an id that trackers may assign 
 Renaming every file that no record names was rejected: `publish` and `rsync` put files there before a poll brings their records.
 
 One rule replaces the former ids of renumbered titles: a title without a file takes an unused file with its digest. That covers dc6fd203's renumbering on a server that was down, its `.deleted` and `.quarantined` files, and a discarded title that is published again, which the other servers then need not copy.
+It also applies during a divergence if the title's path is free. My first version waited for the decision, and on dc6fd203's frozen data one conflicting title kept two renumbered ones out of service.
 A file that another cluster's record names is left alone, since a deletion here would destroy it.
 
 ## Limits
@@ -45,4 +46,4 @@ A file that another cluster's record names is left alone, since a deletion here 
 ## Tests
 
 `DivergedRecordsTest` replaces `ReturnedRecordsTest`, with the same faults: drills, lost withdrawals and deletions, removed keys, reused ids, repeated losses and stale trackers. When the follower was changed to drop what a snapshot lacks, 20 of the 46 cases there, in `TitleSynchronizerTest` and in `LocationOutageTest` failed.
-The second poll, the pause of deletions and the rule for versions each have a test that failed without them.
+`followers_serve_both_histories` runs an import, a discard and a reused id on real processes. The second poll, the pause of deletions and the rule for versions each have a test that failed without them.

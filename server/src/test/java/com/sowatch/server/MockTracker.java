@@ -46,6 +46,7 @@ public final class MockTracker implements AutoCloseable {
   /** The reported records that await a decision. */
   public final Set<SignedTitleRecord> pendingRecords = ConcurrentHashMap.newKeySet();
 
+  public final Set<TitleRecord> resolvedRecords = ConcurrentHashMap.newKeySet();
   public final Set<String> withdrawnNames = ConcurrentHashMap.newKeySet();
   public final List<CataloguePoll> polls = new CopyOnWriteArrayList<>();
   public final List<CatalogueEntry> confirmedEntries = new CopyOnWriteArrayList<>();
@@ -62,7 +63,6 @@ public final class MockTracker implements AutoCloseable {
   public volatile Runnable reportListener = () -> {};
 
   private final Map<TitleRecord, List<String>> writeIds = new ConcurrentHashMap<>();
-  private final Set<TitleRecord> resolvedRecords = ConcurrentHashMap.newKeySet();
 
   /** The records at each position of the current history. */
   private final SequencedMap<CataloguePosition, List<TitleRecord>> history = new LinkedHashMap<>();

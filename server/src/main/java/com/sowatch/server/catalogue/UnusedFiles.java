@@ -66,10 +66,7 @@ final class UnusedFiles {
    */
   Set<Integer> renameFiles(boolean isSearchForced) {
     if (catalogue.isCurrent()) {
-      boolean hasDiscarded = discardFiles();
-      if (!catalogue.isDiverged()) {
-        adoptFiles(isSearchForced || hasDiscarded);
-      }
+      adoptFiles(discardFiles() || isSearchForced);
     }
     return catalogue.getCopy().getContent().discardedEntries().stream()
         .map(entry -> entry.title().id())
@@ -108,7 +105,9 @@ final class UnusedFiles {
     Map<Integer, String> mismatchedDigests = new HashMap<>();
     for (TitleRecord record : copy.getFollowedRecords()) {
       FileVersion file = settings.fileVersions().apply(record.getId());
-      if (!TitleSynchronizer.isComplete(record, file)) {
+      // While the catalogue has diverged, only a title with an unused path gets a file.
+      if (!TitleSynchronizer.isComplete(record, file)
+          && (file == null || !catalogue.isDiverged())) {
         if (record.state() != TitleRecord.State.DELETED) {
           missingEntries.put(record.entry().manifestDigest(), record.entry());
         }

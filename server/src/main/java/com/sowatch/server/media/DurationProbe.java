@@ -78,15 +78,13 @@ final class DurationProbe {
       process =
           new ProcessBuilder(
                   "ffprobe",
-                  "-skip_initial_bytes",
-                  Long.toString(offset),
                   "-format_whitelist",
                   FORMATS,
                   "-show_entries",
                   "format=duration",
                   "-of",
                   "csv=p=0",
-                  "file:" + file)
+                  (offset == 0 ? "" : "subfile,,start," + offset + ",end,0,,:") + "file:" + file)
               .redirectError(ProcessBuilder.Redirect.DISCARD)
               .start();
     } catch (IOException e) {

@@ -123,6 +123,24 @@ class TitleSynchronizerTest {
   }
 
   @Test
+  void renumberedTitleGetsItsFileWhileAnotherTitleHasDiverged() throws Exception {
+    writeFile(0, "film");
+    addTitle(0, "film");
+    addTitle(1, "lost");
+    TitleRecord original = tracker.records.get(0);
+    CatalogueFollower follower = startFollower();
+    tracker.replaceHistory();
+    tracker.resolvedRecords.add(original);
+    addTitle(0, "other");
+    addTitle(100, "film");
+
+    startSynchronizer(follower, _ -> false);
+
+    waitUntilFileExists(resolveFile(100));
+    assertThat(follower.isDiverged()).isTrue();
+  }
+
+  @Test
   void anotherFollowersDivergenceDelaysADeletion() throws Exception {
     Path file = writeFile(0, "film");
     addTitle(0, "film");
