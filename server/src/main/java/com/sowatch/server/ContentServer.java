@@ -116,16 +116,7 @@ public final class ContentServer implements AutoCloseable {
     scanner = resources.push(new ContentScanner(content));
     scanner.scanFiles();
     report = new TitleReport(content, catalogue);
-    Path stateDirectory = StateDirectory.resolvePath(config.credentialFile());
-    withdrawalFallback =
-        new WithdrawalFallback(
-            catalogue,
-            this::findRecord,
-            admin,
-            accessKeys::readValue,
-            (Files.isWritable(stateDirectory) ? stateDirectory : config.contentDirectory())
-                .resolve(".withdrawals-" + serverId + ".gz"));
-    resources.push(withdrawalFallback);
+    withdrawalFallback = resources.push(createWithdrawalFallback(admin, serverId));
     InetSocketAddress address = config.listenAddress().toSocketAddress();
     EventLoop eventLoop = threads.getEventLoops().next();
     session =
@@ -223,6 +214,17 @@ public final class ContentServer implements AutoCloseable {
     created.setClock(clock);
     created.setStatusReader(this::readStatus);
     return created;
+  }
+
+  private WithdrawalFallback createWithdrawalFallback(AdminClient admin, long serverId) {
+    Path stateDirectory = StateDirectory.resolvePath(config.credentialFile());
+    Path directory = Files.isWritable(stateDirectory) ? stateDirectory : config.contentDirectory();
+    return new WithdrawalFallback(
+        catalogue,
+        this::findRecord,
+        admin,
+        accessKeys::readValue,
+        directory.resolve(".withdrawals-" + serverId + ".gz"));
   }
 
   private SourceIdentity loadIdentity() throws IOException {
