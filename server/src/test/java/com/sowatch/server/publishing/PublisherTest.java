@@ -13,6 +13,9 @@ import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
+import com.sowatch.server.content.StagedTitle;
+import com.sowatch.server.content.TitleFileSource;
+import com.sowatch.server.media.TitleSource;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -49,6 +52,7 @@ class PublisherTest {
     http = new HttpService(address, null, _ -> null);
     http.addRoute("GET", "/v1/catalogue/records", Access.PUBLIC, this::sendRecords);
     http.addRoute("POST", "/v1/catalogue/registrations", Access.PUBLIC, this::registerTitle);
+    http.addRoute("GET", "/v1/revision", Access.PUBLIC, call -> call.sendJson(1));
     http.start();
     URI url = URI.create("http://127.0.0.1:" + http.getLocalAddress().getPort());
     client = new AdminClient(new AdminSettings(List.of(url), null), () -> "");
@@ -71,6 +75,33 @@ class PublisherTest {
     assertThat(publishTitleFile().manifestDigest()).isEqualTo(digest);
     assertThat(directory.resolve("content/1.title"))
         .hasSize(Files.size(directory.resolve("content/0.title")));
+  }
+
+  @Test
+  void titleFileGivesTheBitrateOfItsMedia() throws Exception {
+    Path video = directory.resolve("video.mkv");
+    var ffmpeg =
+        new ProcessBuilder(
+            "ffmpeg",
+            "-v",
+            "error",
+            "-f",
+            "lavfi",
+            "-i",
+            "testsrc=d=5",
+            "-c:v",
+            "mpeg4",
+            "" + video);
+    assertThat(ffmpeg.redirectError(ProcessBuilder.Redirect.INHERIT).start().waitFor()).isZero();
+    TitleSource source = TitleSource.readPath(video, 10_000);
+    try (var staged = StagedTitle.stageTitle(source, directory, "")) {
+      staged.commitUnsynced(1);
+    }
+
+    assertThat(
+            TitleFileSource.readSource(directory.resolve("1.title"), OptionalInt.empty())
+                .findBitsPerSecond())
+        .hasValue(source.findBitsPerSecond().orElseThrow());
   }
 
   @Test
