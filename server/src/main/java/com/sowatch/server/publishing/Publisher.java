@@ -387,18 +387,11 @@ public final class Publisher {
     return entries;
   }
 
-  /** The trackers may have lost ids that a stopped server has not returned yet. */
+  /** The trackers may have lost ids that a stopped server has not reported yet. */
   private void reserveStoredIds() throws IOException {
     Optional<SignedTitleRecord> highest = CatalogueFile.findHighestRecord(contentDirectory);
-    try {
-      if (highest.isPresent()) {
-        admin.reserveIds(highest.get());
-      }
-    } catch (HttpError e) {
-      // A tracker of an earlier release lacks the route.
-      if (e.getStatus() != 404) {
-        throw e;
-      }
+    if (highest.isPresent()) {
+      admin.reserveIds(highest.get());
     }
   }
 
