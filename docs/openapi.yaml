@@ -288,13 +288,13 @@ paths:
           description: OK
           content: {application/json: {schema: {type: boolean}}}
         default: {$ref: '#/components/responses/Error'}
-  /v1/catalogue/version-time:
+  /v1/catalogue/versions:
     post:
-      summary: Return a version time that the trackers have lost, so that a restore exceeds it. Returns whether its signature is valid.
+      summary: Return versions that the trackers have lost, so that they exceed them. Returns whether the signature is valid.
       x-access: account
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/VersionTime'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/ReachedVersions'}}}
       responses:
         '200':
           description: OK
@@ -994,7 +994,7 @@ components:
         key_id: {type: integer}
         cluster_id: {type: string}
         sample_pass: {type: string, description: An expired access pass under the active key.}
-        version_time: {$ref: '#/components/schemas/VersionTime'}
+        versions: {$ref: '#/components/schemas/ReachedVersions'}
         cursor: {type: [object, 'null'], description: Opaque. Null on the last page.}
     DivergenceReport:
       type: object
@@ -1028,11 +1028,12 @@ components:
         diverged_title_names: {type: array, items: {type: string}, description: The first 10.}
         diverged_follower_ids: {type: array, items: {type: string}, description: The first 10.}
         unconfirmed_followers: {type: array, items: {$ref: '#/components/schemas/UnconfirmedFollower'}}
-    VersionTime:
-      description: The Unix time that the map and routing versions have reached.
+    ReachedVersions:
+      description: The versions that clients may hold.
       type: object
       properties:
-        time_ms: {type: integer}
+        map_version: {type: integer}
+        routing_version: {type: integer}
         signature: {type: string}
     Title:
       type: object

@@ -33,7 +33,7 @@ public record CatalogueUpdate(
     int keyId,
     String clusterId,
     String samplePass,
-    VersionTime versionTime,
+    ReachedVersions versions,
     CataloguePoll.@Nullable Cursor cursor) {
   /** Returns all {@code pages} of one poll as one, with the latest record of each id. */
   static CatalogueUpdate joinPages(List<CatalogueUpdate> pages) {
@@ -51,7 +51,7 @@ public record CatalogueUpdate(
         pages.getFirst().keyId,
         last.clusterId,
         last.samplePass,
-        last.versionTime,
+        last.versions,
         null);
   }
 }

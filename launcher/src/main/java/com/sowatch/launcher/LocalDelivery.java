@@ -33,6 +33,7 @@ public final class LocalDelivery {
   private final List<ChildProcess> servers = new ArrayList<>();
   private final Map<URI, ChildProcess> processesByProbe = new LinkedHashMap<>();
   private final URI accountUri;
+  private final ChildProcess accountService;
 
   private LocalDelivery(LocalCluster cluster) throws IOException {
     this.cluster = cluster;
@@ -56,8 +57,8 @@ public final class LocalDelivery {
             List.of(),
             AccountConfig.ForwardedHeader.X_FORWARDED_FOR,
             false);
-    processesByProbe.put(
-        accountUri.resolve("/healthz"), startRole(AccountConfig.ROLE, "account", config));
+    accountService = startRole(AccountConfig.ROLE, "account", config);
+    processesByProbe.put(accountUri.resolve("/healthz"), accountService);
   }
 
   /**
@@ -70,7 +71,7 @@ public final class LocalDelivery {
       throws IOException, InterruptedException {
     var delivery = new LocalDelivery(cluster);
     for (InetAddress address : serverAddresses) {
-      delivery.startServer(address, slotCount);
+      delivery.startServer(address, slotCount, delivery.getContentDirectory());
     }
     delivery.waitUntilReady();
     return delivery;
@@ -88,7 +89,17 @@ public final class LocalDelivery {
     return servers.get(serverId - 1);
   }
 
-  private void startServer(InetAddress address, int slotCount) throws IOException {
+  public ChildProcess getAccountService() {
+    return accountService;
+  }
+
+  /** Starts a server with one slot and its own directory, and does not wait for it. */
+  public void addServer(Path contentDirectory) throws IOException {
+    startServer(InetAddress.getLoopbackAddress(), 1, contentDirectory);
+  }
+
+  private void startServer(InetAddress address, int slotCount, Path contentDirectory)
+      throws IOException {
     int serverId = servers.size() + 1;
     String name = "server-" + serverId;
     KeyRing keyRing = cluster.getKeyRing();
@@ -102,7 +113,7 @@ public final class LocalDelivery {
     var config =
         new ServerConfig(
             Endpoint.fromAddress(address, ports.getAddress(0).port()),
-            getContentDirectory(),
+            contentDirectory,
             slotCount,
             credentialFile,
             accessKeysFile,

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.replication.transport.FoundingGuard;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -122,6 +123,21 @@ class TransportTest {
     hosts.getLast().setFoundingId("second");
 
     assertFails(client.sendRequest(2, "echo", REQUEST, TIMEOUT), "unreachable");
+  }
+
+  @Test
+  void dataWithoutAFoundingIdMeetsOnlyClustersThatOnceHadNone() throws IOException {
+    Messenger client = startNode("test", 1, 'a');
+    startNode("test", 2, 'a');
+    startNode("test", 3, 'a');
+    hosts.get(0).setFoundingId(FoundingGuard.UNKNOWN_ID);
+    hosts.get(1).setFoundingId("assigned-after-an-upgrade");
+    hosts.get(2).setFoundingId(FoundingGuard.createFoundingId());
+
+    assertThat(client.sendRequest(2, "echo", REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+    assertFails(client.sendRequest(3, "echo", REQUEST, TIMEOUT), FoundingGuard.REFUSAL_REASON);
+    assertThat(hosts.get(0).listOtherFoundingNodeIds()).containsExactly(3);
+    assertThat(hosts.get(2).listOtherFoundingNodeIds()).containsExactly(1);
   }
 
   @Test

@@ -7,10 +7,10 @@ import com.sowatch.admin.CataloguePoll;
 import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.CatalogueUpdate;
 import com.sowatch.admin.DivergenceReport;
+import com.sowatch.admin.ReachedVersions;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
-import com.sowatch.admin.VersionTime;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
@@ -177,7 +177,7 @@ public final class MockTracker implements AutoCloseable {
             keyId,
             clusterId,
             "",
-            new VersionTime(0, ""),
+            new ReachedVersions(0, 0, ""),
             null));
   }
 

@@ -263,7 +263,7 @@ class AdminWriteTest {
     Duration clientTime = Duration.ofMillis(System.currentTimeMillis()).plusDays(2);
 
     try (var other = SingleTracker.startUnfounded(otherDirectory)) {
-      VersionTimeTest.foundCluster(other, backup, clientTime.toMillis());
+      LostVersionsTest.foundCluster(other, backup, clientTime.toMillis());
 
       assertThat(new MapClient(other.client).getActiveVersion().version())
           .isEqualTo(clientTime.toMillis());

@@ -337,7 +337,8 @@ class OpenApiTest {
     callRoute("POST /v1/join-rates", "{'service_id':1,'rates_by_shard_id':{'0':5}}");
     callRoute("PUT /v1/nodes/1/state", "{'state':'active'}");
     callRoute("PUT /v1/shard-count", "{'shard_count':2}");
-    callRoute("POST /v1/catalogue/version-time", "{'time_ms':1,'signature':''}");
+    callRoute(
+        "POST /v1/catalogue/versions", "{'map_version':1,'routing_version':1,'signature':''}");
     callRoute("POST /v1/recovery", "{'lost_node_ids':[]}");
     byte[] backup = callRoute("GET /v1/backup", "");
     single.emptyDisk();

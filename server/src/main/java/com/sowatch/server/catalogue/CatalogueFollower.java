@@ -66,7 +66,7 @@ public final class CatalogueFollower implements AutoCloseable {
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
 
   // Owned by the polling thread.
-  private final VersionTimeHolder versionTime = new VersionTimeHolder();
+  private final VersionWitness witness;
   private final DivergenceReporter reporter;
   private CatalogueCopy savedCopy;
   private long resigningMs = Long.MAX_VALUE;
@@ -88,6 +88,7 @@ public final class CatalogueFollower implements AutoCloseable {
     this.clockMs = clockMs;
     answerMs = clockMs.getAsLong();
     reporter = new DivergenceReporter(admin, followerId);
+    witness = new VersionWitness(admin, storedCopy);
     file = storedCopy == null ? null : CatalogueFile.createCopy(storedCopy);
     CatalogueFile.Content content = file == null ? null : file.readOrQuarantine();
     savedCopy = new CatalogueCopy(Objects.requireNonNullElse(content, CatalogueFile.Content.EMPTY));
@@ -202,7 +203,7 @@ public final class CatalogueFollower implements AutoCloseable {
       return MAX_RETRY_INTERVAL_MS;
     }
     confirmedPollNumber = pollNumber;
-    versionTime.mergeTime(admin, update.versionTime());
+    witness.mergeVersions(update.versions());
     Set<SignedTitleRecord> resolved =
         reporter.reportRecords(getCopy(), update, clockMs.getAsLong());
     // An imported withdrawal must arrive as the trackers' record before the diverged one goes.
@@ -309,6 +310,7 @@ public final class CatalogueFollower implements AutoCloseable {
   }
 
   private void saveRecords(Consumer<StoredCopy<?>> flush) {
+    witness.saveVersions(flush);
     CatalogueCopy latest = getCopy();
     if (file != null) {
       if (!latest.equals(savedCopy)) {

@@ -152,7 +152,7 @@ public final class BackupRoutes {
       var mapBackup = new MapBackup(stagingDirectory.resolve(MapBackup.DIRECTORY_NAME), table);
       return new ClusterFounder.Backup(
           table,
-          (adminUrls, nowMs) -> maps.stageBackup(mapBackup, adminUrls, nowMs),
+          (adminUrls, minVersion) -> maps.stageBackup(mapBackup, adminUrls, minVersion),
           Math.max(System.currentTimeMillis(), clientTimeMs));
     } catch (IOException e) {
       throw describeUnusableBackup(e);

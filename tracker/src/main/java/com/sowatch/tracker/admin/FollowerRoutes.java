@@ -8,8 +8,8 @@ import com.sowatch.admin.CatalogueStatus;
 import com.sowatch.admin.CatalogueUpdate;
 import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.DivergenceSelection;
+import com.sowatch.admin.ReachedVersions;
 import com.sowatch.admin.SignedTitleRecord;
-import com.sowatch.admin.VersionTime;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
@@ -19,7 +19,7 @@ import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.Divergence;
-import com.sowatch.tracker.control.VersionTimes;
+import com.sowatch.tracker.control.LostVersions;
 import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.time.Instant;
@@ -68,9 +68,11 @@ public final class FollowerRoutes {
     addJsonRoute(
         http,
         "POST",
-        "/v1/catalogue/version-time",
+        "/v1/catalogue/versions",
         Access.ACCOUNT,
-        call -> VersionTimes.mergeTime(store, call.readJson(VersionTime.class), createSigner()));
+        call ->
+            LostVersions.mergeVersions(
+                store, call.readJson(ReachedVersions.class), createSigner()));
     addJsonRoute(
         http,
         "POST",

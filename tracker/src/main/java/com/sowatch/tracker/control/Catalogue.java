@@ -202,7 +202,7 @@ public final class Catalogue {
         signer.getKeyId(),
         clusterId,
         samplePass,
-        VersionTimes.signTime(store, signer),
+        LostVersions.signVersions(store, signer),
         last == null ? null : new CataloguePoll.Cursor(page.head(), last.sequence(), last.getId()));
   }
 

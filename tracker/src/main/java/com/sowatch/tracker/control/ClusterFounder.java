@@ -27,10 +27,10 @@ public final class ClusterFounder {
   private final ControlStore store;
   private final Seeds seeds;
 
-  /** Stores a backup's maps on the seeds at {@code adminUrls}, as a version of at least nowMs. */
+  /** Stores a backup's maps on the seeds at {@code adminUrls}, under a new version. */
   @FunctionalInterface
   public interface MapStager {
-    FirstTable.StagedMaps stageMaps(List<URI> adminUrls, long nowMs)
+    FirstTable.StagedMaps stageMaps(List<URI> adminUrls, long minVersion)
         throws IOException, InterruptedException;
   }
 
@@ -104,10 +104,12 @@ public final class ClusterFounder {
     if (backup == null) {
       return FirstTable.createEmpty(layout);
     }
-    long nowMs = Math.max(backup.timeMs, VersionTimes.findMinRestartMs(backup.table.getTable()));
+    long minMapVersion =
+        Math.max(
+            backup.timeMs, LostVersions.readVersions(backup.table.getTable()).mapVersion() + 1);
     FirstTable.StagedMaps maps =
-        backup.maps.stageMaps(nodes.stream().map(TrackerNode::adminUrl).toList(), nowMs);
-    return FirstTable.createFromBackup(layout, backup.table, maps, nowMs);
+        backup.maps.stageMaps(nodes.stream().map(TrackerNode::adminUrl).toList(), minMapVersion);
+    return FirstTable.createFromBackup(layout, backup.table, maps, backup.timeMs);
   }
 
   private static String describeSettings(Seeds.State state) {

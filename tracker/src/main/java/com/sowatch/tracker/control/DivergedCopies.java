@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.admin.ReachedVersions;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.storage.DurableFiles;
 import com.sowatch.tracker.map.MapBackup;
@@ -7,7 +8,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -92,10 +92,15 @@ public final class DivergedCopies {
   /** Clients may hold the copy's routing and map versions, so both rise above them. */
   private Transaction planEpoch(ControlTable table) {
     ControlTable.Entry layout = table.getEntry(ControlPlane.LAYOUT_KEY);
-    long timeMs =
-        Math.max(VersionTimes.findMinRestartMs(copy), VersionTimes.findMinRestartMs(table));
-    Map<String, @Nullable String> writes = new HashMap<>(VersionTimes.planRaise(table, timeMs));
-    writes.put(ControlPlane.LAYOUT_KEY, layout.value());
+    ReachedVersions own = LostVersions.readVersions(copy);
+    ReachedVersions current = LostVersions.readVersions(table);
+    // Each history may have its own map under one number, so the next version must follow both.
+    var lost =
+        new ReachedVersions(
+            Math.max(own.mapVersion(), current.mapVersion()) + 1,
+            Math.max(own.routingVersion(), current.routingVersion()) + 1,
+            "");
+    Map<String, @Nullable String> writes = LostVersions.planRaise(table, table::getEntry, lost);
     writes.put(Transaction.EPOCH_KEY, "");
     return new Transaction(
         Map.of(layout.key(), layout.revision()),

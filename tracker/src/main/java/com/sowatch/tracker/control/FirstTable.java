@@ -63,7 +63,8 @@ public final class FirstTable {
             copyPinnedSplits(layout, ControlBackup.parseLayout(table), maps.topology),
             new Origin(founding, backup.getDigest()));
     values.putAll(maps.values);
-    values.putAll(RoutingVersion.planRestart(table, nowMs));
+    values.putAll(
+        RoutingVersion.planRaise(LostVersions.readVersions(table).routingVersion(), nowMs));
     values.put(Transaction.EPOCH_KEY, "");
     List<ControlTable.Entry> entries =
         table.readAll().entries().stream()

@@ -47,18 +47,11 @@ final class RoutingVersion {
     return Map.of(BASE_KEY, Long.toString(version));
   }
 
-  /** Returns the time whose routing version {@code table} has reached. */
-  static long computeTimeMs(ControlTable table) {
-    return fromLayoutRevision(table, table.getEntry(ControlPlane.LAYOUT_KEY).revision())
-        / VERSIONS_PER_MS;
-  }
-
   /**
-   * Returns the write that raises the version above that of {@code table}, and to that of {@code
+   * Returns the write that raises the version above {@code knownVersion}, and to that of {@code
    * timeMs}. It takes effect with a write of the layout.
    */
-  static Map<String, String> planRestart(ControlTable table, long timeMs) {
-    long knownVersion = fromLayoutRevision(table, table.getRevision());
+  static Map<String, String> planRaise(long knownVersion, long timeMs) {
     return Map.of(
         BASE_KEY, Long.toString(Math.max(knownVersion + MARGIN, timeMs * VERSIONS_PER_MS)));
   }

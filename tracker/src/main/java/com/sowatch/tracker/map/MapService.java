@@ -8,8 +8,8 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.tracker.control.FirstTable;
+import com.sowatch.tracker.control.LostVersions;
 import com.sowatch.tracker.control.RepeatingTask;
-import com.sowatch.tracker.control.VersionTimes;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -133,13 +133,14 @@ public final class MapService implements AutoCloseable {
   /**
    * Stores a backup's maps on the empty trackers at {@code adminUrls}, under a number above any
    * that a viewer has seen. No version exceeds the Unix time in milliseconds, since publishing
-   * takes longer than one, so that time is used. The version is inactive until a table names it.
+   * takes longer than one, so {@code minVersion} is at least that time. The version is inactive
+   * until a table names it.
    */
-  public FirstTable.StagedMaps stageBackup(MapBackup backup, List<URI> adminUrls, long nowMs)
+  public FirstTable.StagedMaps stageBackup(MapBackup backup, List<URI> adminUrls, long minVersion)
       throws IOException, InterruptedException {
     var info =
         new VersionInfo(
-            Math.max(nowMs, backup.getVersion() + 1),
+            Math.max(minVersion, backup.getVersion() + 1),
             ThreadLocalRandom.current().nextLong(),
             0,
             ThreadLocalRandom.current().nextLong(),
@@ -167,16 +168,16 @@ public final class MapService implements AutoCloseable {
       return;
     }
     long version = publisher.readRecoverableVersion().getVersion();
-    String returnedTime = cluster.readLatestValue(VersionTimes.RETURNED_KEY);
+    String lostVersion = cluster.readLatestValue(LostVersions.MAP_VERSION_KEY);
     publisher.publishSnapshot(
         Longs.max(
-            System.currentTimeMillis(), version + 1, VersionTimes.findMinTimeMs(returnedTime)),
+            System.currentTimeMillis(), version + 1, LostVersions.findMinMapVersion(lostVersion)),
         ThreadLocalRandom.current().nextLong(),
         "recovery of version " + version,
         () -> publisher.readRecoverableVersion().sources(),
         (table, _) -> {
-          // A later time may have been returned meanwhile.
-          if (Objects.equals(returnedTime, table.getValue(VersionTimes.RETURNED_KEY))) {
+          // A higher version may have been returned meanwhile.
+          if (Objects.equals(lostVersion, table.getValue(LostVersions.MAP_VERSION_KEY))) {
             table.putValue(key, null);
           }
         });

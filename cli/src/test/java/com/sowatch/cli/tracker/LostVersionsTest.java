@@ -1,0 +1,92 @@
+package com.sowatch.cli.tracker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sowatch.admin.FoundingClient;
+import com.sowatch.launcher.Directories;
+import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.tracker.map.MapClient;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(180)
+class LostVersionsTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** The follower is stopped during the loss. The first restore has a clock an hour ahead. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void versionsRiseAboveThoseThatAFollowerHasSeen(boolean isRollback, @TempDir Path directory)
+      throws Exception {
+    try (var single = new SingleTracker(directory, false)) {
+      var maps = new MapClient(single.client);
+      Path backup = directory.resolve("backup.zip");
+      single.runner.runCommand("backup", backup);
+      single.emptyDisk();
+      foundCluster(single, backup, System.currentTimeMillis() + 3_600_000);
+      single.stopTracker();
+      Directories.copyTree(directory.resolve("data"), directory.resolve("saved"));
+      single.startTracker();
+      single.waitUntilReady();
+      long lostMapVersion = MapWriteTest.pushMaps(maps, 50, false);
+      for (int count = 0; count < 10; count++) {
+        single.runner.runCommand("node", "drain", 1, "--wait=0");
+        single.runner.runCommand("node", "resume", 1, "--wait=0");
+      }
+      long lostRoutingVersion = single.client.getStatus().routingVersion();
+      pollCatalogue(single);
+
+      if (isRollback) {
+        single.stopTracker();
+        Directories.copyTree(directory.resolve("saved"), directory.resolve("data"));
+        single.startTracker();
+      } else {
+        single.restoreBackup(backup);
+      }
+      single.waitUntilReady();
+      assertThat(maps.getActiveVersion().version()).isLessThan(lostMapVersion);
+      assertThat(single.client.getStatus().routingVersion()).isLessThan(lostRoutingVersion);
+      pollCatalogue(single);
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() -> {
+            assertThat(single.client.getDirectory().routingVersion())
+                .isGreaterThan(lostRoutingVersion);
+            assertThat(maps.getActiveVersion().version()).isGreaterThan(lostMapVersion);
+          });
+    }
+  }
+
+  private static void pollCatalogue(SingleTracker single) {
+    try (var follower =
+        new CatalogueFollower(single.client, "server-1", single.directory.resolve("copy.gz"))) {
+      follower.startPolling(TIMEOUT);
+      await().atMost(TIMEOUT).until(follower::isCurrent);
+    }
+  }
+
+  /** Founds the cluster as a client does whose clock shows {@code timeMs}. */
+  static void foundCluster(SingleTracker single, Path backup, long timeMs) throws IOException {
+    var body = BodyPublishers.ofFile(backup);
+    single
+        .client
+        .sendRequest(
+            FoundingClient.PATH,
+            single
+                .client
+                .fetchGuardHeaders(FoundingClient.BASE_PATH)
+                .andThen(
+                    request -> request.POST(body).header(FoundingClient.TIME_HEADER, "" + timeMs)))
+        .body()
+        .close();
+    single.waitUntilReady();
+  }
+}

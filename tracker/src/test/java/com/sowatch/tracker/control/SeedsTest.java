@@ -1,0 +1,152 @@
+package com.sowatch.tracker.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.http.HttpError;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.replication.Messenger;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Interleavings of two foundings. No seed fetches a table, as if the links failed each time. */
+class SeedsTest {
+  private static final Set<Integer> SEED_IDS = Set.of(1, 2, 3);
+
+  @TempDir Path directory;
+  private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
+
+  private final class Node implements Messenger {
+    final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+    final NodeRpc rpc = new NodeRpc(this);
+
+    /** Runs once the last seed has accepted this node's reservation. */
+    final AtomicReference<Callable<?>> pause = new AtomicReference<>();
+
+    final ControlStore store;
+    final Seeds seeds;
+
+    Node(int nodeId) throws IOException {
+      Endpoint address = Endpoint.parse("127.0.0.1:" + nodeId);
+      var self =
+          new TrackerNode(
+              nodeId,
+              TrackerNode.State.ACTIVE,
+              null,
+              address,
+              List.of(address),
+              null,
+              URI.create("http://" + address));
+      Path file = directory.resolve(nodeId + ".gz");
+      var settings = new ControlSettings(self, SEED_IDS, file, 1, Duration.ZERO, Duration.ZERO);
+      store = new ControlStore(file, rpc, List::of);
+      seeds = new Seeds(settings, store, rpc, () -> hasTable() ? "has a table" : null);
+    }
+
+    boolean hasTable() {
+      return store.getCopy().getRevision() > 0;
+    }
+
+    void foundCluster(List<Seeds.State> states) throws IOException, InterruptedException {
+      List<TrackerNode> founders = states.stream().map(Seeds.State::node).toList();
+      seeds.commitTable(states, FirstTable.createEmpty(Layout.foundCluster(founders, 1)));
+    }
+
+    @Override
+    public void registerHandler(String name, Handler handler) {
+      handlers.put(name, handler);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> sendRequest(
+        int nodeId, String name, byte[] request, Duration timeout) {
+      CompletableFuture<byte[]> response =
+          nodes.get(nodeId).handlers.get(name).handleRequest(0, request);
+      Callable<?> action =
+          nodeId == 3 && name.equals("seed.reserve") ? pause.getAndSet(null) : null;
+      if (action != null) {
+        response.join();
+        try {
+          action.call();
+        } catch (Exception e) {
+          throw new AssertionError(e);
+        }
+      }
+      return response;
+    }
+  }
+
+  @BeforeEach
+  void startSeeds() throws IOException {
+    for (int nodeId : SEED_IDS) {
+      nodes.put(nodeId, new Node(nodeId));
+    }
+  }
+
+  @AfterEach
+  void stopSeeds() {
+    nodes.values().forEach(node -> node.rpc.close());
+  }
+
+  @Test
+  void onlyOneOfTwoFoundingsFromTheSameStatesCommits() throws Exception {
+    List<Seeds.State> states = nodes.get(1).seeds.collectStates();
+    nodes.get(3).pause.set(() -> assertRefused(1, states));
+
+    nodes.get(3).foundCluster(states);
+
+    assertThat(listFounderIds()).containsExactly(3);
+  }
+
+  @Test
+  void laterFoundingCancelsOneThatHasReservedEverySeed() throws Exception {
+    nodes
+        .get(1)
+        .pause
+        .set(() -> {
+          nodes.get(2).foundCluster(nodes.get(2).seeds.collectStates());
+          return true;
+        });
+
+    assertRefused(1, nodes.get(1).seeds.collectStates());
+
+    assertThat(listFounderIds()).containsExactly(2);
+  }
+
+  @Test
+  void restartOfASeedCancelsAFoundingAndARepetitionSucceeds() throws Exception {
+    List<Seeds.State> states = nodes.get(1).seeds.collectStates();
+    nodes.put(3, new Node(3)).rpc.close();
+
+    assertRefused(1, states);
+    assertThat(listFounderIds()).isEmpty();
+    nodes.get(2).foundCluster(nodes.get(2).seeds.collectStates());
+
+    nodes.put(2, new Node(2)).rpc.close();
+    assertThat(listFounderIds()).containsExactly(2);
+    assertThat(nodes.get(1).seeds.collectStates()).anyMatch(state -> state.data() != null);
+  }
+
+  private boolean assertRefused(int nodeId, List<Seeds.State> states) {
+    assertThatThrownBy(() -> nodes.get(nodeId).foundCluster(states))
+        .isInstanceOfSatisfying(HttpError.class, error -> assertThat(error.isRetryable()).isTrue());
+    return true;
+  }
+
+  private List<Integer> listFounderIds() {
+    return SEED_IDS.stream().filter(nodeId -> nodes.get(nodeId).hasTable()).toList();
+  }
+}
