@@ -23,6 +23,8 @@ RFC 2104 gives 80 bits as the least length of a truncated HMAC. Two titles under
 
 **Passes without a tag** stay valid. Only a key holder can make one, and removing a tag breaks the MAC, so accepting them weakens no other pass. This needs no switch during the upgrade, and an account service that was written from the earlier protocol keeps working. They cost a verifier a second HMAC.
 
+`field/peers_of_two_releases_share_pieces` checks both directions with a viewer of dc6fd203.
+
 **Limits.**
 
 - A peer of dc6fd203 ignores the tag. A tracker that has other content under the id still refuses the list.

@@ -18,4 +18,4 @@ A server whose clock was 2 hours ahead took every pass for expired, and logged n
 
 **Limits.** Until a tracker has answered, a process has only its own clock; a server is not ready then. TLS still uses the host's clock, so a server for which the trackers' certificates are invalid stays unready, and `/readyz` gives its time and the error. A tracker judges credentials and passes by its own clock.
 
-**Tests.** `WrongClockTest` fails for both roles and both directions if responses' dates are ignored. `TrackerClockTest` covers the vote, pauses and steps.
+**Tests.** `WrongClockTest` fails for both roles and both directions if responses' dates are ignored. `TrackerClockTest` covers the vote, pauses and steps. `field/wrong_clocks_do_not_stop_playback` shifts real processes' clocks under TLS; dc6fd203 issues no descriptor in it.

@@ -9,28 +9,15 @@ With --control, the offset is 0. Requires gcc.
 
 import re
 import time
-from pathlib import Path
 
 from harness.content import write_random_file
-from harness.processes import run_command
 from harness.script import IS_CONTROL, run_test
 from harness.waiting import poll_until, require_condition, wait_until
-from topology import SMALL_HEAP_OPTIONS, start_tracker
+from topology import SMALL_HEAP_OPTIONS, shift_wall_clock, start_tracker
 
 CLOCK_OFFSET_S = 0 if IS_CONTROL else 7200
 CREDENTIAL_SECONDS = 3600
 DETECTION_TIMEOUT_S = 30
-CLOCK_LIBRARY_SOURCE = """
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-
-int clock_gettime(clockid_t clock_id, struct timespec *result) {
-  int status = syscall(SYS_clock_gettime, clock_id, result);
-  if (status == 0 && clock_id == CLOCK_REALTIME) result->tv_sec += CLOCK_OFFSET_S;
-  return status;
-}
-"""
 
 
 def is_fault_reported(server):
@@ -41,14 +28,12 @@ def is_fault_reported(server):
 
 
 def check_server():
-    Path("clock.c").write_text(CLOCK_LIBRARY_SOURCE)
-    run_command(f"gcc -shared -fPIC -DCLOCK_OFFSET_S={CLOCK_OFFSET_S} -o clock.so clock.c")
     cluster = start_tracker(java_options=SMALL_HEAP_OPTIONS)
     account = cluster.start_account_service(credential_seconds=CREDENTIAL_SECONDS)
     content = write_random_file("film.mp4", 1_000_000)
     cluster.run_sowatch("publish", "film.mp4")
     server = cluster.add_server(1)
-    server.environment["LD_PRELOAD"] = str(Path("clock.so").resolve())
+    shift_wall_clock(server, CLOCK_OFFSET_S)
     server.start_process()
     wait_until(server.is_alive, "the running server")
     if not poll_until(lambda: account.fetch_descriptor("film.mp4")[0] == 200, 90):

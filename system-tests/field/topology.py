@@ -4,12 +4,23 @@
 from pathlib import Path
 
 from harness.cluster import Cluster
-from harness.processes import run_sowatch
+from harness.processes import run_command, run_sowatch
 
 SMALL_HEAP_OPTIONS = dict.fromkeys(
     ["tracker", "server", "account", "viewer", "command"],
     "-Xms32m -Xmx384m -XX:TieredStopAtLevel=1",
 )
+CLOCK_LIBRARY_SOURCE = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock_id, struct timespec *result) {
+  int status = syscall(SYS_clock_gettime, clock_id, result);
+  if (status == 0 && clock_id == CLOCK_REALTIME) result->tv_sec += CLOCK_OFFSET_S;
+  return status;
+}
+"""
 
 
 def start_tracker(**options):
@@ -44,3 +55,11 @@ def start_public_account_service(cluster, host_name, listen_address, **settings)
         account.install_file(file_name)
     account.start_process()
     return account
+
+
+def shift_wall_clock(service, offset_s):
+    """Takes effect at the service's next start. Requires gcc."""
+    library = Path(f"clock-{service.role}.so").resolve()
+    Path("clock.c").write_text(CLOCK_LIBRARY_SOURCE)
+    run_command(f"gcc -shared -fPIC -DCLOCK_OFFSET_S={offset_s} -o {library.name} clock.c")
+    service.environment["LD_PRELOAD"] = str(library)
