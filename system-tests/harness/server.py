@@ -40,5 +40,10 @@ class Server(Service):
     def get_health_url(self) -> str:
         return f"{self.health_url}/healthz"
 
+    def has_title_file(self, content: bytes) -> bool:
+        """Returns whether a title file, also a renamed one, holds `content`."""
+        files = self.content_directory.glob("*.title*")
+        return any(file.read_bytes().endswith(content) for file in files)
+
     def fetch_metrics(self) -> dict[str, float]:
         return fetch_metrics(f"{self.health_url}/metrics")

@@ -11,7 +11,7 @@ With --control, the trackers lose nothing.
 
 from harness.script import IS_CONTROL, VARIANT, run_test
 from harness.waiting import poll_until, wait_until
-from topology import create_cluster, has_title_file, is_divergence_reported, publish_title
+from topology import create_cluster, is_divergence_reported, publish_title
 
 
 def check_both_histories():
@@ -42,7 +42,7 @@ def check_both_histories():
         lost = publish_title(cluster, "lost")
     second_edition = publish_title(cluster, "edition", "--replace", file_name="edition-2.bin")
     contents = [lost, first_edition, second_edition, recalled]
-    wait_until(lambda: all(has_title_file(servers[1], each) for each in contents), "the copies")
+    wait_until(lambda: all(servers[1].has_title_file(each) for each in contents), "the copies")
     lost_id = account.wait_for_descriptor("lost", 1)["title"]["id"]
     cluster.run_sowatch("policy", "withdraw-title", "recalled")
     expected = {"lost": lost, "edition": second_edition, "recalled": None}
@@ -87,7 +87,7 @@ def check_both_histories():
         if not poll_until(lambda: not files[1].exists(), 30):
             failures.append("the second server did not use its renamed file")
     check_titles("complete", expected)
-    if not all(has_title_file(server, each) for server in servers for each in contents):
+    if not all(server.has_title_file(each) for server in servers for each in contents):
         failures.append("a file was destroyed")
     if any(each.fetch_metrics()["sowatch_server_diverged_records"] for each in servers):
         failures.append("a server still has diverged records")

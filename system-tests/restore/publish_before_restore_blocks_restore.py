@@ -17,7 +17,7 @@ from harness.content import write_random_file
 from harness.maps import fetch_map_version
 from harness.script import IS_CONTROL, run_test
 from harness.waiting import require_condition, wait_until
-from topology import TITLE_BYTES, create_cluster, has_title_file, push_generated_map
+from topology import TITLE_BYTES, create_cluster, push_generated_map
 
 TITLE_COUNT = 10_000
 EMPTY_SECONDS = 40
@@ -77,7 +77,7 @@ def check_restore():
     changed_count = len(expected_files.items() - hash_title_files(server).items())
     new_names = [name for _, name, _ in records - expected_records]
     is_published = (
-        publish_status == 0 and new_names == ["episode"] and has_title_file(server, content)
+        publish_status == 0 and new_names == ["episode"] and server.has_title_file(content)
     )
     map_version = fetch_map_version(trackers[0])
     figure = (

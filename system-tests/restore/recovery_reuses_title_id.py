@@ -19,7 +19,6 @@ from harness.waiting import log_message, wait_until
 from topology import (
     TITLE_BYTES,
     create_cluster,
-    has_title_file,
     is_divergence_reported,
     publish_title,
 )
@@ -85,7 +84,7 @@ def check_title_after_recovery():
     figure = (
         f"after the recovery, film plays: {is_playable}, and is reported as diverged:"
         f" {is_reported}; titles lost after the import: {lost_names}; film's file exists:"
-        f" {has_title_file(server, contents['film'])}"
+        f" {server.has_title_file(contents['film'])}"
     )
     return is_playable and is_reported and not lost_names, figure
 

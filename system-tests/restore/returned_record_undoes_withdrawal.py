@@ -14,7 +14,7 @@ import time
 
 from harness.script import IS_CONTROL, run_test
 from harness.waiting import log_message, poll_until
-from topology import create_cluster, has_title_file, is_divergence_reported, publish_title
+from topology import create_cluster, is_divergence_reported, publish_title
 
 NAMES = ("withdrawn-film", "deleted-film")
 WITHDRAWAL_SECONDS = 60
@@ -69,7 +69,7 @@ def check_titles_stay_stopped():
         time.sleep(WITHDRAWAL_SECONDS)
         playing_names += list_playing_names(cluster)
 
-    file_count = sum(has_title_file(server, content) for content in replacements)
+    file_count = sum(server.has_title_file(content) for content in replacements)
     expected_file_count = 1 if IS_CONTROL else 2
     figure = (
         f"stopped titles that play: {playing_names}; the replacements were reported as"

@@ -4,7 +4,7 @@
 import time
 
 from harness.cluster import Cluster
-from harness.waiting import SetupError, wait_until
+from harness.waiting import SetupError, log_message, wait_until
 
 JAVA_OPTIONS = dict.fromkeys(
     ["tracker", "server", "account", "viewer", "command"],
@@ -26,17 +26,27 @@ def start_cluster_with_idle_control_leader():
     That tracker is neither the leader nor the successor of the one shard, so after its failure the
     control table's next revision is the operator's write.
     """
-    cluster = create_cluster(shard_count=1)
-    cluster.add_trackers(5)
+    cluster = create_cluster(shard_count=1, zone="a")
+    cluster.start_trackers(5)
     for _ in range(12):
-        cluster.found_cluster()
         cluster.wait_until_stable()
         time.sleep(3)
         shard, control = cluster.require_status()["groups"]
-        if control["leader_id"] not in (shard["leader_id"], shard["successor_id"]):
-            return cluster, cluster.trackers[control["leader_id"]]
-        cluster.destroy_trackers()
-    raise SetupError("the control leader was the shard's leader or successor in 12 new clusters")
+        leader = cluster.trackers[control["leader_id"]]
+        idle_ids = set(shard["voter_ids"]) - {shard["leader_id"], shard["successor_id"]}
+        log_message(f"the control leader is {leader.node_id}; idle in the shard: {idle_ids}")
+        if leader.node_id in idle_ids:
+            return cluster, leader
+        if leader.node_id == shard["leader_id"]:
+            restarted = leader
+        else:
+            # A follower in another zone than the shard's leader becomes the successor.
+            restarted = cluster.trackers[min(idle_ids)]
+            restarted.config["zone"] = "b"
+        restarted.stop_process()
+        restarted.start_process()
+        restarted.wait_until_ready()
+    raise SetupError("the control leader was the shard's leader or successor after 12 restarts")
 
 
 def wait_for_connections(trackers):
@@ -61,13 +71,6 @@ def publish_title(cluster, name, *options, file_name=None, byte_count=TITLE_BYTE
 def push_generated_map(cluster):
     cluster.run_sowatch("map", "generate", "map", "--seed", 1)
     cluster.run_sowatch("map", "push", "map/network-map.json", "map/cost-map.json")
-
-
-def has_title_file(server, content):
-    """Returns whether a file of any name in the server's content directory holds `content`."""
-    return any(
-        path.read_bytes().endswith(content) for path in server.content_directory.glob("*.title*")
-    )
 
 
 def is_divergence_reported(cluster, name):

@@ -17,7 +17,7 @@ import time
 from harness.builds import BUILD, PREVIOUS_RELEASE
 from harness.script import IS_CONTROL, run_test
 from harness.waiting import log_message, poll_until, read_clock
-from topology import create_cluster, has_title_file, publish_title, push_generated_map
+from topology import create_cluster, publish_title, push_generated_map
 
 PIECE_BYTES = 2_000_000
 PIECE_COUNT = 20
@@ -161,7 +161,7 @@ def check_upgrade():
         errors += [
             f"{server.name} has no file of {name}"
             for server in servers
-            if not has_title_file(server, content)
+            if not server.has_title_file(content)
         ]
         for build in (PREVIOUS_RELEASE, BUILD):
             if (cluster.read_title(name, build=build) == content) != (
