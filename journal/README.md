@@ -107,6 +107,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A review of the last round's changes to checks and documents](last-round-review.md)
 - [An audit after the fixes](closing-audit.md)
 - [What the bug fixes cost in tracker CPU](cost-of-fixes.md)
+- [One black-box suite](system-tests.md)
 
 ## Bugs
 

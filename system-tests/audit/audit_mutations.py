@@ -12,7 +12,7 @@ from recording import parse_options, record_history
 
 
 def check_mutations():
-    options = parse_options(FaultInjector, duration=75)
+    options = parse_options(FaultInjector)
     missed_names = find_missed_mutations(
         options.history or record_history(options, Workload, FaultInjector)
     )
@@ -23,4 +23,4 @@ def check_mutations():
 
 
 if __name__ == "__main__":
-    run_test(check_mutations, seconds=170, cores=3)
+    run_test(check_mutations, seconds=380, cores=3)

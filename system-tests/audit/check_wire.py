@@ -64,6 +64,7 @@ def check_test_vectors(document):
     active_key = (1, bytes.fromhex(vectors.pop("master_secret")))
     credential = Credential(active_key, 1001, False, None, EXPIRY, is_account_issued=True)
     access_pass = issue_access_pass(active_key, 1001, 7, EXPIRY)
+    content_pass = issue_access_pass(active_key, 1001, 7, EXPIRY, bytes.fromhex("696992647e06"))
     exchange = {**EXAMPLE_EXCHANGE, "access_pass": access_pass}
     reply = Credential.parse_text(vectors["credential"]).open_reply(bytes.fromhex(vectors["reply"]))
     assert_matches(
@@ -106,6 +107,7 @@ def check_test_vectors(document):
                 {"ticket": issue_ticket(credential.ticket_key, 77, 1002, 7, INCARNATION, 39000)}
             ),
             "access_pass": format_access_pass(access_pass),
+            "content_pass": format_access_pass(content_pass),
             "shards": ",".join(map(str, rank_shards(7, 12)[:2])),
         },
         vectors,

@@ -300,7 +300,7 @@ class Checker:
         latest_expiry_ms = (event["time"] + LEASE_SECONDS) * 1000 + source["clock_offset_ms"] + 5
         if (
             not is_ticket_authentic(bytes.fromhex(source["ticket_key"]), assignment)
-            or (ticket["viewer_id"], ticket["title_id"]) != (event["peer_id"], demand["title_id"])
+            or (ticket["subject"], ticket["title_id"]) != (event["peer_id"], demand["title_id"])
             or ticket["expiry_ms"] > latest_expiry_ms
             or assignment["endpoint"] != source["endpoint"]
             or assignment["is_server"] != source["is_server"]

@@ -537,7 +537,7 @@ class ExtendedChecker(Checker):
             source is None
             or source_id == event["peer_id"]
             or assignment["is_server"] != source["is_server"]
-            or (ticket["viewer_id"], ticket["title_id"]) != (event["peer_id"], demand["title_id"])
+            or (ticket["subject"], ticket["title_id"]) != (event["peer_id"], demand["title_id"])
             or ticket["expiry_ms"]
             > (event["time"] + LEASE_SECONDS) * 1000 + source["clock_offset_ms"] + 5
             or assignment["end_piece"] < first_piece + min_piece_count

@@ -84,4 +84,4 @@ def check_extended_mutations():
 
 
 if __name__ == "__main__":
-    run_test(check_extended_mutations, seconds=230, cores=3)
+    run_test(check_extended_mutations, seconds=360, cores=3)

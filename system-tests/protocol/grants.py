@@ -15,7 +15,7 @@ TICKET_FIELD_BYTES = 36
 MAC_BYTES = 16
 TICKET = Block(
     ("lease_id", "q"),
-    ("viewer_id", "q"),
+    ("subject", "q"),
     ("title_id", "i"),
     ("source_incarnation", "q"),
     ("expiry_ms", "q"),
@@ -42,20 +42,22 @@ def read_active_key(key_file: Path) -> ActiveKey:
 
 
 def issue_access_pass(
-    active_key: ActiveKey, viewer_id: int, title_id: int, expiry: int | None = None
+    active_key: ActiveKey,
+    viewer_id: int,
+    title_id: int,
+    expiry: int | None = None,
+    content_tag: bytes = b"",
 ) -> str:
-    """Returns a hexadecimal access pass. `expiry` is a Unix time, by default ACCESS_PASS_SECONDS
-    from now.
-    """
+    """Without a `content_tag`, it is an id pass. `expiry` is a Unix time."""
     key_id, master_secret = active_key
     expiry = int(time.time()) + ACCESS_PASS_SECONDS if expiry is None else expiry
-    fields = struct.pack(">HqiI", key_id, viewer_id, title_id, expiry)
-    return (
-        fields + compute_hmac(compute_hmac(master_secret, b"sowatch/1 access"), fields)[:MAC_BYTES]
-    ).hex()
+    fields = struct.pack(">HqiI", key_id, viewer_id, title_id, expiry) + content_tag
+    mac = compute_hmac(compute_hmac(master_secret, b"sowatch/1 access"), fields)
+    return (fields + mac)[: ACCESS_PASS.layout.size].hex()
 
 
 def decode_access_pass(access_pass: str) -> Message:
+    """`mac` starts with the content tag, if there is one."""
     return ACCESS_PASS.unpack_fields(bytes.fromhex(access_pass))
 
 
@@ -75,7 +77,7 @@ def encode_window(first_cell: int, cell_count: int) -> bytes:
 def issue_ticket(
     ticket_key: bytes,
     lease_id: int,
-    viewer_id: int,
+    subject: int,
     title_id: int,
     source_incarnation: int,
     expiry_ms: int,
@@ -83,7 +85,7 @@ def issue_ticket(
     cell_count: int = CELLS_PER_FRAME,
 ) -> str:
     """Returns the `ticket` of an assignment. Its MAC also covers the window."""
-    fields = struct.pack(">qqiqq", lease_id, viewer_id, title_id, source_incarnation, expiry_ms)
+    fields = struct.pack(">qqiqq", lease_id, subject, title_id, source_incarnation, expiry_ms)
     return (
         fields
         + compute_hmac(ticket_key, fields + encode_window(first_cell, cell_count))[:MAC_BYTES]
