@@ -20,7 +20,9 @@ Each was added for one find, and [history-8](bugs/history-8.md) proves that no r
 
 - **Files follow the trackers' records, and delivery follows both sets.** A diverged deletion stops a title and removes no file.
 - **No server deletes or replaces a file while any follower has diverged.** The trackers' deletion may concern a title that the other history still needs. Copying a missing title goes on.
-- **A withdrawal binds the name.** Otherwise a rollback followed by `publish --replace` would undo it, and a withdrawal after a rollback would miss the lost successor.
+- **A withdrawal binds the name.** Otherwise a rollback followed by `publish --replace` would undo it, and a withdrawal after a rollback would miss the lost successor. My first rule also applied a backup's withdrawal that the lost history had ended by deleting the title, and so stopped the name's next title. Write ids prove that order, so such a withdrawal now stops only its own id.
+- **If both histories have a current title of a name, the trackers' is the later one,** since a lost write that knew of it would have replaced it. I first compared versions, which fails because a name's first title has version 0.
+- **A lost successor takes its name only once a server has had it,** as without a loss. Asking for it by id at once stopped a name whose replacement was only staged.
 - **A deletion binds the name in one direction only.** The trackers' deletion stops older diverged titles of its name. The reverse rule would stop a title that the operator has just published on the restored trackers, since a name's first title has version 0.
 - **An id can name two titles.** A server picks the record by its file's digest, and an account service by the name. The server reports the id only if the trackers' title is that content or they have none.
 - **A resolved record is dropped only after one more poll.** An import can commit between a poll and its report. Dropping the record at once let a withdrawn title play until the next poll.

@@ -184,7 +184,7 @@ final class LocationCache implements AutoCloseable {
   /** Throws {@link HttpError} 404 or 410 as the catalogue does, or 503 if no server is known. */
   TitleLocation locateTitle(TitleSelector requested, InetAddress viewerAddress)
       throws IOException, InterruptedException {
-    TitleSelector title = requested.resolveDivergedId(catalogue);
+    TitleSelector title = selectTitle(requested, viewerAddress);
     try {
       TitleLocation location = queryOrReadCache(title, viewerAddress);
       // A late answer, or a stale tracker's, must not take a name back to a replaced title.
@@ -254,6 +254,21 @@ final class LocationCache implements AutoCloseable {
         isChanged.set(true);
       }
     }
+  }
+
+  /** A diverged successor takes its name, as any other, only once a server has had it. */
+  private TitleSelector selectTitle(TitleSelector requested, InetAddress viewerAddress)
+      throws InterruptedException {
+    TitleSelector diverged = requested.resolveDivergedId(catalogue);
+    if (diverged.equals(requested) || isCached(diverged)) {
+      return diverged;
+    }
+    try (var _ = lookupWaiters.addWaiter(diverged.name(), OUTAGE_MESSAGE)) {
+      awaitLookup(diverged, viewerAddress);
+    } catch (HttpError e) {
+      LOGGER.debug("Cannot locate the diverged title {}", diverged, e);
+    }
+    return !isCached(diverged) && isCached(requested) ? requested : diverged;
   }
 
   /**

@@ -36,7 +36,7 @@ public final class CatalogueCopy {
   CatalogueCopy(Content content) {
     this.content = content;
     content.records().forEach(signed -> followedById.put(signed.record().getId(), signed));
-    followedRecords = unwrapRecords(content.records());
+    followedRecords = content.records().stream().map(SignedTitleRecord::record).toList();
     divergedRecords =
         content.inactiveRecords().stream()
             .filter(inactive -> inactive.belongsTo(content.clusterId()))
@@ -48,8 +48,8 @@ public final class CatalogueCopy {
     }
     effectiveRecords =
         new EffectiveRecords(
-            followedRecords,
-            unwrapRecords(divergedRecords),
+            content.records(),
+            divergedRecords,
             content.withdrawnNames(),
             content.discardedEntries());
   }
@@ -176,9 +176,5 @@ public final class CatalogueCopy {
           return followed == null || !followed.record().entry().equals(entry);
         })
         .collect(Collectors.toUnmodifiableSet());
-  }
-
-  private static List<TitleRecord> unwrapRecords(List<SignedTitleRecord> records) {
-    return records.stream().map(SignedTitleRecord::record).toList();
   }
 }

@@ -1,9 +1,12 @@
 package com.sowatch.server.catalogue;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRecord.State;
@@ -32,13 +35,16 @@ public final class EffectiveRecords {
   /** The titles whose record is not the trackers'. */
   private final Set<CatalogueEntry> divergedEntries = new HashSet<>();
 
+  /** Those of them that the trackers lack. */
+  private final Set<CatalogueEntry> lostEntries = new HashSet<>();
+
   EffectiveRecords(
-      List<TitleRecord> followed,
-      List<TitleRecord> diverged,
+      List<SignedTitleRecord> followed,
+      List<SignedTitleRecord> diverged,
       Set<String> withdrawnNames,
       Set<CatalogueEntry> discardedEntries) {
     Map<CatalogueEntry, TitleRecord> records = new LinkedHashMap<>();
-    followed.forEach(record -> records.put(record.entry(), record));
+    followed.forEach(signed -> records.put(signed.record().entry(), signed.record()));
     if (!diverged.isEmpty()) {
       addDivergedRecords(records, followed, diverged, withdrawnNames);
     }
@@ -92,10 +98,13 @@ public final class EffectiveRecords {
   /** Returns the record of the last title that had {@code name}, in any state. */
   public @Nullable TitleRecord findLatestRecord(String name) {
     List<TitleRecord> records = recordsByName.get(name);
-    // Each history may have a current title. Of equal versions, the first one wins.
+    // If the trackers' title is still current, no lost write knew of it, so it is the later one.
     return records.stream()
         .filter(TitleRecord::isCurrent)
-        .reduce((first, second) -> second.version() > first.version() ? second : first)
+        .reduce((first, second) ->
+            lostEntries.contains(first.entry()) && second.version() > first.version()
+                ? second
+                : first)
         .or(() -> records.stream().max(Comparator.comparingInt(TitleRecord::getId)))
         .orElse(null);
   }
@@ -121,30 +130,52 @@ public final class EffectiveRecords {
 
   private void addDivergedRecords(
       Map<CatalogueEntry, TitleRecord> records,
-      List<TitleRecord> followed,
-      List<TitleRecord> diverged,
+      List<SignedTitleRecord> followed,
+      List<SignedTitleRecord> diverged,
       Set<String> withdrawnNames) {
-    ListMultimap<String, TitleRecord> followedByName =
-        Multimaps.index(followed, record -> record.entry().name());
-    Multimaps.index(diverged, record -> record.entry().name())
+    ListMultimap<String, SignedTitleRecord> followedByName =
+        Multimaps.index(followed, signed -> signed.record().entry().name());
+    Multimaps.index(diverged, signed -> signed.record().entry().name())
         .asMap()
         .forEach((name, ownRecords) -> {
-          List<TitleRecord> others = followedByName.get(name);
-          for (TitleRecord own : ownRecords) {
-            boolean isDeleted = others.stream().anyMatch(other -> deletesLostTitle(other, own));
-            records.merge(
-                own.entry(),
-                isDeleted ? own.withState(State.DELETED) : own,
-                EffectiveRecords::combineRecords);
-            divergedEntries.add(own.entry());
-          }
+          List<SignedTitleRecord> others = followedByName.get(name);
+          ownRecords.forEach(own -> addDivergedRecord(records, own, others));
+          List<SignedTitleRecord> all = ImmutableList.copyOf(Iterables.concat(ownRecords, others));
+          // A withdrawal that a lost write has provably followed stops only its own title.
           if (withdrawnNames.contains(name)
-              || ownRecords.stream().anyMatch(EffectiveRecords::withdrawsName)
-              || others.stream().anyMatch(EffectiveRecords::withdrawsName)) {
-            ownRecords.forEach(record -> withdrawTitle(records, record.entry()));
-            others.forEach(record -> withdrawTitle(records, record.entry()));
+              || ownRecords.stream().anyMatch(own -> withdrawsName(own.record()))
+              || others.stream()
+                  .anyMatch(other ->
+                      withdrawsName(other.record())
+                          && ownRecords.stream().noneMatch(own -> own.descendsFrom(other)))) {
+            all.forEach(signed -> withdrawTitle(records, signed.record().entry()));
           }
         });
+  }
+
+  /** {@code others} are the trackers' records of the same name. */
+  private void addDivergedRecord(
+      Map<CatalogueEntry, TitleRecord> records,
+      SignedTitleRecord own,
+      List<SignedTitleRecord> others) {
+    TitleRecord record = own.record();
+    CatalogueEntry entry = record.entry();
+    SignedTitleRecord same =
+        others.stream()
+            .filter(other -> other.record().entry().equals(entry))
+            .findAny()
+            .orElse(null);
+    if (same == null) {
+      lostEntries.add(entry);
+    } else if (!own.includes(same)) {
+      // The trackers' later write of the title outranks its lost replacement.
+      record = new TitleRecord(entry, record.state(), 0, record.version());
+    }
+    if (others.stream().anyMatch(other -> deletesLostTitle(other.record(), own.record()))) {
+      record = record.withState(State.DELETED);
+    }
+    records.merge(entry, record, EffectiveRecords::combineRecords);
+    divergedEntries.add(entry);
   }
 
   private void withdrawTitle(Map<CatalogueEntry, TitleRecord> records, CatalogueEntry entry) {

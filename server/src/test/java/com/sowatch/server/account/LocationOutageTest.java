@@ -131,6 +131,21 @@ class LocationOutageTest {
   }
 
   @Test
+  void divergedSuccessorThatNoServerHasHadDoesNotTakeTheName() throws Exception {
+    TitleRecord first = tracker.records.get(0);
+    tracker.unreportedIds.add(1);
+    tracker.changeTitle(0, TitleRecord.State.AVAILABLE, 1);
+    tracker.addTitle(1, "film");
+    catalogue.requestPoll(MockTracker.TIMEOUT);
+    tracker.replaceHistory(first);
+    catalogue.requestPoll(MockTracker.TIMEOUT);
+
+    assertThat(locateTitle("film", null).entry().title().id()).isZero();
+    tracker.isDown = true;
+    assertThat(locateTitle("film", null).entry().title().id()).isZero();
+  }
+
+  @Test
   void divergedTitleWhoseIdWasReusedKeepsItsServers() throws Exception {
     tracker.replaceHistory();
     tracker.addTitle(0, "episode");

@@ -6,6 +6,7 @@ import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
@@ -124,6 +125,35 @@ class DivergedRecordsTest {
     tracker.changeTitle(0, state, 0);
 
     assertThat(listPlayableNames(pollOnce())).isEmpty();
+  }
+
+  @Test
+  void withdrawalThatTheLostHistoryHasEndedSparesTheNamesNextTitle() {
+    tracker.changeTitle(0, WITHDRAWN, 0);
+    TitleRecord withdrawn = tracker.records.get(0);
+    tracker.changeTitle(0, DELETED, 0);
+    tracker.records.put(1, new TitleRecord(createEntry(1, "film"), AVAILABLE, 0, 5));
+    pollOnce();
+    tracker.replaceHistory(withdrawn);
+    assertThat(listPlayableNames(pollOnce())).containsExactly("film");
+
+    tracker.changeTitle(0, WITHDRAWN, 0);
+
+    assertThat(listPlayableNames(pollOnce())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "2"})
+  void nameGivesTheTitleThatWasPublishedAfterTheLoss(int titleId) {
+    tracker.changeTitle(0, AVAILABLE, 1);
+    tracker.records.put(1, new TitleRecord(createEntry(1, "film"), AVAILABLE, 0, 5));
+    pollOnce();
+    tracker.replaceHistory();
+    tracker.addTitle(titleId, "film");
+    tracker.changeTitle(titleId, AVAILABLE, 0);
+
+    assertThat(pollOnce().getEffectiveRecords().findLatestRecord("film").getId())
+        .isEqualTo(titleId);
   }
 
   @Test
@@ -285,6 +315,10 @@ class DivergedRecordsTest {
         "1",
         "history",
         Map.of("publication_ms", 1, "values", Map.of(), "signature", ""));
+  }
+
+  private static CatalogueEntry createEntry(int titleId, String name) {
+    return new TitleRegistration(name, "1".repeat(64), 5, 5, 1_000).createEntry(titleId);
   }
 
   private static List<String> listPlayableNames(CatalogueFollower follower) {
