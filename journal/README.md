@@ -45,6 +45,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [CPU for each committed entry](replication-speed.md)
 - [Races in a follower's catch-up](catch-up-races.md)
 - [The control plane](control-plane.md)
+- [Founding a cluster explicitly](explicit-founding.md)
+- [Requiring the write headers](write-headers.md)
 
 ## Viewers and servers
 
@@ -114,9 +116,7 @@ One file for each design decision: the problem, every option with its numbers, a
 ### Open
 
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
-- [control-1: emptied founders found a second cluster](bugs/control-1.md)
 - [K7: rolled-back or empty trackers can reuse a title id](bugs/K7.md)
-- [K8: a restore can give lower routing and map versions than clients hold](bugs/K8.md)
 - [K12: a restart beside a dead voter stops the group](bugs/K12.md)
 - [K13: a death after a fencing stops the group](bugs/K13.md)
 - [K15: an overload outlasts the faults of some loaded schedules](bugs/K15.md)
@@ -131,12 +131,10 @@ One file for each design decision: the problem, every option with its numbers, a
 - [load-3: real CPU saturation takes goodput to 0 (K18)](bugs/load-3.md)
 - [local-subnets: viewers behind one public address connect locally only by multicast](bugs/local-subnets.md)
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
-- [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
 - [repeated-growth: the shards' shares exceed the heap after `shard grow`](bugs/repeated-growth.md)
 - [retained-5: two losses misorder an old tracker's publication](bugs/retained-5.md)
 - [reuse-2: a replaced title with a reused id stays outside the catalogue](bugs/reuse-2.md)
-- [twin-5: a second founding accepts writes after contact if its leader was removed from the first](bugs/twin-5.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
 - [watch-2: another shard assigns a failed pair again](bugs/watch-2.md)
@@ -219,6 +217,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [clients-1: the SDK dropped the path of the account service's URL](bugs/clients-1.md)
 - [clock-ahead: a server with a wrong clock refuses every viewer and reports ready](bugs/clock-ahead.md)
 - [close-waits-for-account: `Viewer.close` waits for a silent account service](bugs/close-waits-for-account.md)
+- [control-1: emptied founders found a second cluster](bugs/control-1.md)
 - [control-2: one DELETE request deleted two titles](bugs/control-2.md)
 - [control-3: one flipped bit in `control-table.gz` dropped a write](bugs/control-3.md)
 - [control-4: a tracker on a new address is never found](bugs/control-4.md)
@@ -314,6 +313,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K2: a forgotten vote can give one term two leaders](bugs/K2.md)
 - [K3: a forced recovery replaces a newer copy, and a sole survivor's old disk leads](bugs/K3.md)
 - [K5: unexplained violations in runs with a lagging generator](bugs/K5.md)
+- [K8: a restore can give lower routing and map versions than clients hold](bugs/K8.md)
 - [K9: a running viewer kept its cache and map version under a new peer id](bugs/K9.md)
 - [K10: late accusers did not ban a corrupt peer](bugs/K10.md)
 - [K11: a stall made the viewer count later pieces as late](bugs/K11.md)
@@ -436,6 +436,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [peers-6: one accuser banned a peer during an upgrade](bugs/peers-6.md)
 - [pem-trailing-blanks: a listener refuses a certificate whose lines end in spaces](bugs/pem-trailing-blanks.md)
 - [periodic-task: an exception stops `WakeRelay` or `LeaderClockReader` for good](bugs/periodic-task.md)
+- [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
 - [playback-1: after a change of title, a read returned the previous title's bytes](bugs/playback-1.md)
 - [playback-2: one seek disabled server comparisons](bugs/playback-2.md)
 - [playback-3: with a read timeout below 4 s, no stall counted as late](bugs/playback-3.md)
@@ -554,6 +555,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [twin-2: a return to the original disks drops a renumbered title's withdrawal](bugs/twin-2.md)
 - [twin-3: a second cluster's rejected record returns after a loss](bugs/twin-3.md)
 - [twin-4: a second cluster's replaced title withdraws production's after a restore](bugs/twin-4.md)
+- [twin-5: a second founding accepts writes after contact if its leader was removed from the first](bugs/twin-5.md)
 - [two-losses: writes that two restores have lost are not ordered against each other](bugs/two-losses.md)
 - [undo-hold-clock: the hold after an undo compared two trackers' clocks](bugs/undo-hold-clock.md)
 - [uplink-longer-route: a longer route stopped uploads for up to two hours](bugs/uplink-longer-route.md)

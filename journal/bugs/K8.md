@@ -1,6 +1,6 @@
 # K8: a restore can give lower routing and map versions than clients hold
 
-Status: open
+Status: fixed
 
 From the journal. The routing version was the layout's revision, and a restore's epoch counted hours, so two restores in one hour repeated versions. With a clock that is behind, the map version is too low as well.
 
@@ -14,8 +14,11 @@ From the journal. The routing version was the layout's revision, and a restore's
 
 **Fixed: both clocks are behind, and a follower has kept running.** Each catalogue page has the signed time that the versions have reached. A server or account service returns it to trackers with a lower one, and a restore starts at least 5 s above it. The cost is one MAC for each poll, and that a fast clock's lead outlasts later restores. Test: `VersionTimeTest`.
 
-**Open: both clocks are behind** that of an earlier restore or recovery which the backup lacks, and no such follower reaches the new trackers before the restore. The inputs are then those of a first restore, so no function of them can exceed the lost versions. Taking versions from clients would let any viewer raise them. Renumbering when a follower returns later was not tried; viewers would have been offered the lower version by then.
+**It remained that both clocks are behind** that of an earlier restore or recovery which the backup lacks, and no such follower reaches the new trackers before the restore. The inputs are then those of a first restore, so no function of them can exceed the lost versions. Taking versions from clients would let any viewer raise them. Renumbering when a follower returns later was not tried; viewers would have been offered the lower version by then.
 
-**What to do.** Synchronize the clocks before a restore. Otherwise restart the servers and viewers.
+**Fixed: a follower that returns later.** Followers now store the signed versions, and trackers raise theirs whenever higher ones arrive. Until then viewers refuse the lower version, so they never see it fall.
+My first version kept one time for both versions. The higher then hid a fall of the other, as after a rollback of a few map pushes, so they are now separate.
 
-**Test.** `ControlBackupTest.restoreWithASlowClockRaisesTheRoutingVersion` is an expected failure.
+**Impossible.** If the clocks are behind and every follower has lost its disk too, only viewers know the lost versions. Trusting them would let any viewer exhaust the version space. Those viewers get no lists until the clocks are corrected and the backup is restored again.
+
+**Test.** `LostVersionsTest` restores with slow clocks, or rolls back, while the follower is stopped. Both cases fail if it does not store the versions. It replaces `VersionTimeTest` and the expected failure `restoreWithASlowClockRaisesTheRoutingVersion`, which asked for the impossible case.

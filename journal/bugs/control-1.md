@@ -1,6 +1,6 @@
 # control-1: emptied founders found a second cluster
 
-Status: open
+Status: fixed
 
 **Found** by a model testing the control group. Trackers 1 to 3 founded the cluster, 4 and 5 joined, and the founders then restarted with empty disks while cut off.
 They founded a new cluster, and acknowledged a title under an id in use. After the partition both halves reported ready, and id 0 named two titles.
@@ -76,7 +76,7 @@ Likewise, only the wall clocks can order two writes that no message connects.
 Clock skew can reverse two writes to one subject. A map source is one subject, so a later patch on one side discards a push on the other. A renumbered title's viewers must open it again.
 A merged split has at most as many partitions as the first cluster had shards, and all splits are divided anew. A tracker that the second founding added and removed again stops writes while it runs.
 
-**Tests.** `TransportTest.establishedConnectionEndsOnceFoundingIdsDiffer` fails if ids are not compared. `SecondFoundingTest` has the order of writes and the refusals, and the expected failure `mergeKeepsTitleIdOfFoundersWithoutZones`.
-`FoundingIdCollisionTest` and `LayoutMergerTest` replace its tests that shared ids and changes of the layout are refused. On real trackers, `MembershipFaultTest` has the merge, also of a layout,
-the refusal, and the expected failure `foundingsWithoutZonesOrQuorumKeepBothTitles`. Its `mapRequestsWaitForTheMergeOfTheMaps` fails without the minimum version.
-Shared ids with servers and viewers, a joined tracker that leads, and a kill in mid-merge passed once each in a script, and have no test on real processes.
+**Fixed by removing the cause.** The first table's objection to a founding command was the upgrade step, which costs less than these losses. Only [`cluster init`](../explicit-founding.md) founds a cluster now, and all the merging above is deleted.
+
+**Tests.** `ClusterInitTest.emptiedFoundersAcknowledgeNothingAndRejoinTheirCluster` has the faults of the former expected failure `foundingsWithoutZonesOrQuorumKeepBothTitles`.
+`TransportTest.establishedConnectionEndsOnceFoundingIdsDiffer` fails if ids are not compared.

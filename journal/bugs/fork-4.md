@@ -11,3 +11,5 @@ Found by a model testing the merge of [control-1](control-1.md). During the part
 **Cost.** If it misses that call, it can stop writes until the operator stops it; `HEALTH` names it.
 
 **Test.** `LayoutMergerTest.founderThatTheFirstFoundingRemovedStaysRemoved` replaces a test of the refusal. Only the reproduction, which passes, covers the call.
+
+**Later.** The merge is deleted, and that cost with it: see [explicit founding](../explicit-founding.md).

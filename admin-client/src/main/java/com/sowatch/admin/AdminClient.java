@@ -253,20 +253,13 @@ public final class AdminClient implements AutoCloseable {
     return getJson("/v1/join-rates", JoinRates.class);
   }
 
-  /** Returns the caller's share of the rates or, from trackers of an earlier release, the whole. */
+  /** Returns the caller's share of the rates. */
   public JoinRates fetchJoinShare(JoinDemand demand) throws IOException {
-    try {
-      return readJson(
-          sendRequest(
-              "/v1/join-rates",
-              createJsonRequest("POST", demand).andThen(request -> request.timeout(READ_TIMEOUT))),
-          JoinRates.class);
-    } catch (HttpError e) {
-      if (e.getStatus() != 404 && e.getStatus() != 405) {
-        throw e;
-      }
-      return getJoinRates();
-    }
+    return readJson(
+        sendRequest(
+            "/v1/join-rates",
+            createJsonRequest("POST", demand).andThen(request -> request.timeout(READ_TIMEOUT))),
+        JoinRates.class);
   }
 
   public ClusterStatus getStatus() throws IOException {

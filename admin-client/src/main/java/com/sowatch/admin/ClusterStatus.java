@@ -22,7 +22,7 @@ public record ClusterStatus(
     int reportingNodeId,
     long routingVersion,
     boolean isReady,
-    Boolean areTrackersReady,
+    boolean areTrackersReady,
     boolean isBalanced,
     List<Node> nodes,
     List<Group> groups,
@@ -30,12 +30,9 @@ public record ClusterStatus(
     FleetStatus fleet,
     CatalogueStatus catalogue,
     List<String> warnings) {
-  /** Reads the reply of release 0.1 too, which has no servers or warnings. */
+  /** dc6fd203 sends no {@code catalogue}. */
   public ClusterStatus {
-    areTrackersReady = Objects.requireNonNullElse(areTrackersReady, isReady);
-    fleet = Objects.requireNonNullElse(fleet, FleetStatus.EMPTY);
     catalogue = Objects.requireNonNullElse(catalogue, CatalogueStatus.EMPTY);
-    warnings = Objects.requireNonNullElse(warnings, List.of());
   }
 
   /** Returns the clients of all shards, by reachability class. */
@@ -98,12 +95,7 @@ public record ClusterStatus(
       List<Integer> voterIds,
       int viewerCount,
       int leaseCount,
-      Map<String, Integer> clientCounts) {
-    public Group {
-      clientCounts = Objects.requireNonNullElse(clientCounts, Map.of());
-      voterIds = Objects.requireNonNullElse(voterIds, List.of()); // Release 0.1 sends none.
-    }
-  }
+      Map<String, Integer> clientCounts) {}
 
   /** One of the busiest titles. The name is null for a title that is not in the catalogue. */
   public record HotTitle(

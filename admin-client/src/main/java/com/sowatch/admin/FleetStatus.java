@@ -1,7 +1,5 @@
 package com.sowatch.admin;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import com.sowatch.protocol.Endpoint;
 import java.util.List;
 
@@ -23,9 +21,7 @@ public record FleetStatus(
     int unservedTitleCount,
     List<String> unservedTitleNames,
     List<Server> servers,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isUnknown) {
-  public static final FleetStatus EMPTY =
-      new FleetStatus(0, 0, 0, 0, 0, 0, List.of(), List.of(), false);
+    boolean isUnknown) {
   public static final FleetStatus UNKNOWN =
       new FleetStatus(0, 0, 0, 0, 0, 0, List.of(), List.of(), true);
 

@@ -1,6 +1,5 @@
 package com.sowatch.admin;
 
-import com.sowatch.http.HttpError;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -69,8 +68,7 @@ public final class TrackerDiscovery implements AutoCloseable {
           adoptMembers(List.of(client.getJson("/v1/trackers", URI[].class)));
           isReachable = true;
         } catch (IOException e) {
-          // A tracker of release 0.1 lacks the route.
-          isReachable = e instanceof HttpError error && error.getStatus() == 404;
+          isReachable = false;
           LOGGER.debug("Cannot list the trackers: {}", e.getMessage());
         }
         if (client.getClock().tryStartSurvey()) {

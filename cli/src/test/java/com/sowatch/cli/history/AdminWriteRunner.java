@@ -309,7 +309,8 @@ final class AdminWriteRunner {
                              "uses": ["n"], "capabilities": {"cost-type-names": ["t"]}}}}
         """
             .getBytes(UTF_8);
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    // The namespace has only loopback addresses, and the workload uses many of them.
+    var server = HttpServer.create(new InetSocketAddress(0), 0);
     server.createContext(
         "/directory",
         exchange -> {

@@ -82,9 +82,13 @@ final class Workloads {
             true,
             status -> status.at("/upstreams/west/directory_url").asString(""),
             random -> {
-              URI url = upstreamUrl.resolve("directory/" + lastNumber.incrementAndGet());
+              // The status shows only a URL's origin, so the host identifies the write.
+              int number = lastNumber.incrementAndGet();
+              String origin =
+                  "http://127.1.%d.%d:%d"
+                      .formatted(number / 256, number % 256, upstreamUrl.getPort());
               return random.nextBoolean()
-                  ? setValue(url.toString(), "map", "follow", url, "--isp=west")
+                  ? setValue(origin, "map", "follow", origin + "/directory", "--isp=west")
                   : setValue("", "map", "follow", "--stop", "--isp=west");
             }),
         createStatusWorkload(

@@ -66,7 +66,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     channel.pipeline().addLast(idleTimer, tls, Frame.createSplitter(), this);
   }
 
-  /** A new founding id precedes {@code frame} in a keepalive, which earlier releases ignore. */
+  /** A new founding id precedes {@code frame} in a keepalive. */
   final ChannelFuture writeFrame(Channel channel, Frame frame) {
     String foundingId = guard.getFoundingId();
     if (!foundingId.equals(sentFoundingId)) {

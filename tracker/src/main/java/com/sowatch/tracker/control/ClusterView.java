@@ -240,17 +240,17 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
 
   boolean hasDiskFailure(int nodeId) {
     NodeReport report = reports.get(nodeId);
-    return report != null && Objects.requireNonNullElse(report.hasDiskFailure(), false);
+    return report != null && report.hasDiskFailure();
   }
 
   private boolean isDiskSlow(int nodeId) {
     NodeReport report = reports.get(nodeId);
-    return report != null && Objects.requireNonNullElse(report.isDiskSlow(), false);
+    return report != null && report.isDiskSlow();
   }
 
   private boolean isCopyStale(int nodeId) {
     NodeReport report = reports.get(nodeId);
-    return report != null && Objects.requireNonNullElse(report.isCopyStale(), false);
+    return report != null && report.isCopyStale();
   }
 
   boolean isMapStale(int nodeId) {

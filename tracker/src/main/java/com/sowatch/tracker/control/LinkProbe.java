@@ -1,7 +1,6 @@
 package com.sowatch.tracker.control;
 
 import com.sowatch.replication.Messenger;
-import com.sowatch.replication.transport.Transport;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -93,9 +92,7 @@ final class LinkProbe {
     return messenger
         .sendRequest(nodeId, PING, new byte[1], PING_TIMEOUT)
         .handle((_, failure) -> {
-          // An earlier release responds that it has no handler.
-          if (failure != null
-              && !Transport.describeFailure(failure).endsWith(Transport.NO_HANDLER_PREFIX + PING)) {
+          if (failure != null) {
             return Outcome.FAILED;
           }
           return nanoClock.getAsLong() - startNs > electionTimeout.toNanos()

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param isMapStale whether it has failed to obtain the committed map version
  * @param keyIds the active key first
  * @param shards those that it leads
- * @param hasDiskFailure whether its writes fail or hang; null from an earlier release
- * @param isCopyStale see {@link StaleCopyDetector}; null from an earlier release
- * @param isDiskSlow see {@link DiskProbe#isSlow}; null from an earlier release
+ * @param hasDiskFailure whether its writes fail or hang
+ * @param isCopyStale see {@link StaleCopyDetector}
+ * @param isDiskSlow see {@link DiskProbe#isSlow}
  * @param lateShardIds see {@link LateShardDetector}
  * @param otherFoundingNodeIds see {@link OtherFounding}
  */
@@ -32,17 +32,15 @@ public record NodeReport(
     List<ReplicaStatus> replicas,
     List<LedShard> shards,
     NodeLoad load,
-    IsolationDetector.@Nullable ClientContact clientContact,
-    @Nullable Boolean hasDiskFailure,
-    @Nullable Boolean isCopyStale,
-    @Nullable Boolean isDiskSlow,
+    IsolationDetector.ClientContact clientContact,
+    boolean hasDiskFailure,
+    boolean isCopyStale,
+    boolean isDiskSlow,
     Links links,
     List<Integer> lateShardIds,
     List<Integer> otherFoundingNodeIds) {
   public NodeReport {
-    load = Objects.requireNonNullElse(load, NodeLoad.IDLE); // Release 0.1 sends none.
-    links = Objects.requireNonNullElse(links, Links.HEALTHY); // Earlier releases send neither.
-    lateShardIds = Objects.requireNonNullElse(lateShardIds, List.of());
+    // dc6fd203 sends none.
     otherFoundingNodeIds = Objects.requireNonNullElse(otherFoundingNodeIds, List.of());
   }
 

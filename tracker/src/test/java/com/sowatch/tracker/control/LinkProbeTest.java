@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.replication.Messenger;
 import com.sowatch.replication.ReplicationException;
-import com.sowatch.replication.transport.Transport;
 import com.sowatch.tracker.control.NodeReport.Links;
 import java.time.Duration;
 import java.util.List;
@@ -81,7 +80,7 @@ class LinkProbeTest extends ModelCluster {
     assertThat(ReplicaPlanner.isChangeDue(createView(), group)).isTrue();
   }
 
-  /** Node 1 is slow, node 2 is unreachable, and node 3 runs an earlier release. */
+  /** Node 1 is slow, and node 2 is unreachable. */
   private final class MockMessenger implements Messenger {
     @Override
     public void registerHandler(String name, Handler handler) {
@@ -92,10 +91,8 @@ class LinkProbeTest extends ModelCluster {
     public CompletableFuture<byte[]> sendRequest(
         int nodeId, String name, byte[] request, Duration timeout) {
       nowNs += DEFAULT_ELECTION_TIMEOUT.toNanos() + (hasFaults && nodeId == 1 ? 1 : 0);
-      return hasFaults && nodeId >= 2
-          ? CompletableFuture.failedFuture(
-              new ReplicationException(
-                  nodeId == 2 ? "timeout" : Transport.NO_HANDLER_PREFIX + name))
+      return hasFaults && nodeId == 2
+          ? CompletableFuture.failedFuture(new ReplicationException("timeout"))
           : CompletableFuture.completedFuture(request);
     }
   }

@@ -123,12 +123,12 @@ abstract class ModelCluster {
               loads.getOrDefault(
                   node.id(),
                   new NodeLoad(List.of(new ThreadLoad(0, exchangeRates)), List.of(), 0, 0)),
-              clientContacts.get(node.id()),
+              clientContacts.getOrDefault(node.id(), IsolationDetector.ClientContact.UNKNOWN),
               failedDiskIds.contains(node.id()),
               staleCopyIds.contains(node.id()),
               slowDiskIds.contains(node.id()),
-              links.get(node.id()),
-              lateShardIds.get(node.id()),
+              links.getOrDefault(node.id(), new NodeReport.Links(List.of(), List.of())),
+              lateShardIds.getOrDefault(node.id(), List.of()),
               List.of()));
     }
     reports.keySet().removeAll(deadIds);
