@@ -89,6 +89,30 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
       return limitedCount;
     }
 
+    private int allocateRate() {
+      int bytesPerMs =
+          Math.min(
+              source.uploadBytesPerMs,
+              source.uplinkBytesPerMs / Math.max(1, source.gate.getUploadCount()));
+      if (unequalLink == null) {
+        return Math.min(bytesPerMs, downlinkBytesPerMs / (runningDownloads.size() + 1));
+      }
+      int windowBytes = windowBytesBySource.getOrDefault(source, INITIAL_WINDOW_BYTES);
+      return unequalLink.allocateRate(
+          this,
+          Math.min(bytesPerMs, windowBytes / source.roundTripMs),
+          downlinkBytesPerMs,
+          source.roundTripMs,
+          STEP_MS,
+          cluster.nowMs);
+    }
+
+    void leaveLink() {
+      if (unequalLink != null) {
+        unequalLink.removeFlow(this);
+      }
+    }
+
     void receiveBytes() {
       runningDownloads.remove(this);
       openDownloads.remove(this);
@@ -100,11 +124,13 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
         cluster.checker.checkTicket(transfer.getTicket(), cluster.nowMs - 1);
       }
       if (isRefused && !source.isCrashed) {
+        leaveLink();
         agent.onTransferFailed(transfer, FailureKind.REFUSED, cluster.nowMs);
         poll();
         return;
       }
       if (cluster.nowMs > endMs && !source.isCrashed) {
+        leaveLink();
         source.gate.releaseSlot(this);
         agent.onTransferFailed(transfer, FailureKind.UNREACHABLE, cluster.nowMs);
         poll();
@@ -114,14 +140,12 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
       if (!source.isCrashed && elapsedMs >= 0 && elapsedMs < pauseAfterFirstByteMs) {
         receivedBytes = 1;
       } else if (!source.isCrashed && elapsedMs >= 0) {
-        int bytesPerMs =
-            Math.min(source.uploadBytesPerMs, downlinkBytesPerMs / (runningDownloads.size() + 1));
-        bytesPerMs =
-            Math.min(
-                bytesPerMs, source.uplinkBytesPerMs / Math.max(1, source.gate.getUploadCount()));
         receivedBytes =
-            Math.min(transfer.getLength(), receivedBytes + limitByWindow(STEP_MS * bytesPerMs));
+            Math.min(transfer.getLength(), receivedBytes + limitByWindow(STEP_MS * allocateRate()));
         isCorrupt |= source.isCorrupt;
+      }
+      if (source.isCrashed || receivedBytes == transfer.getLength()) {
+        leaveLink();
       }
       silentUntilMs = receivedBytes == 0 ? cluster.nowMs : silentUntilMs;
       if (receivedBytes < transfer.getLength()) {
@@ -156,6 +180,10 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   int slowStartRoundTripMs;
 
   int downlinkBytesPerMs = Integer.MAX_VALUE;
+
+  /** Without one, transfers get equal shares. With one, every source needs a round trip. */
+  @Nullable UnequalLink unequalLink;
+
   boolean isOffline;
   boolean isStorageFailing;
   int latePieceCount;
@@ -289,6 +317,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   public void cancelTransfer(Transfer transfer) {
     Download download = getDownload(transfer);
     download.isCancelled = true;
+    download.leaveLink();
     if (download.source.roundTripMs > 0) {
       windowBytesBySource.remove(download.source);
     }
