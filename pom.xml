@@ -327,7 +327,7 @@
   </build>
 
   <profiles>
-    <!-- -Dquick builds the program only: no style check, static analysis or tests. -->
+    <!-- -Dquick builds the program only: no style check, static analysis, JavaScript or tests. -->
     <profile>
       <id>quick</id>
       <activation>
@@ -339,6 +339,17 @@
         <sowatch.style.skip>true</sowatch.style.skip>
         <maven.test.skip>true</maven.test.skip>
       </properties>
+    </profile>
+    <profile>
+      <id>javascript</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <modules>
+        <module>agent-js</module>
+      </modules>
     </profile>
     <!-- Maven on JDK 25 selects no toolchain, and the java on the PATH may be older. -->
     <profile>

@@ -83,6 +83,7 @@
                 <root>${project.parent.basedir}/http/src/main/java</root>
                 <root>${project.parent.basedir}/admin-client/src/main/java</root>
                 <root>${project.parent.basedir}/agent/src/main/java</root>
+                <root>${project.parent.basedir}/agent-js/src/main/java</root>
                 <root>${project.parent.basedir}/source/src/main/java</root>
                 <root>${project.parent.basedir}/client/src/main/java</root>
                 <root>${project.parent.basedir}/server/src/main/java</root>

@@ -5,7 +5,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
-import java.util.StringJoiner;
+import java.util.ArrayList;
+import java.util.List;
 
 /** An IP address and a port. IPv4 addresses are IPv4-mapped, so both families have one form. */
 public record Endpoint(long addressHigh, long addressLow, int port) {
@@ -87,18 +88,17 @@ public record Endpoint(long addressHigh, long addressLow, int port) {
   @Override
   public String toString() {
     boolean isIpv4 = getFamily() == AddressFamily.IPV4;
-    var text =
-        isIpv4 ? new StringJoiner(".", "", ":" + port) : new StringJoiner(":", "[", "]:" + port);
+    List<String> parts = new ArrayList<>();
     if (isIpv4) {
       for (int shift = 24; shift >= 0; shift -= 8) {
-        text.add(Long.toString((addressLow >>> shift) & 0xff));
+        parts.add(Long.toString((addressLow >>> shift) & 0xff));
       }
     } else {
       for (int shift = 112; shift >= 0; shift -= 16) {
         long half = shift >= Long.SIZE ? addressHigh : addressLow;
-        text.add(Long.toHexString((half >>> (shift % Long.SIZE)) & 0xffff));
+        parts.add(Long.toHexString((half >>> (shift % Long.SIZE)) & 0xffff));
       }
     }
-    return text.toString();
+    return (isIpv4 ? String.join(".", parts) : "[" + String.join(":", parts) + "]") + ":" + port;
   }
 }

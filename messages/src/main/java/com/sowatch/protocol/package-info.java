@@ -1,2 +1,2 @@
-/** Messages, their wire format, tokens, tickets and manifests. */
+/** The records that clients and trackers exchange. */
 package com.sowatch.protocol;
