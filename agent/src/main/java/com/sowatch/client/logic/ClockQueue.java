@@ -9,12 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches for a playback without a reader: one turn every piece duration, paused by stalls. */
 final class ClockQueue extends JobQueue {
-  private static final Comparator<PieceJob> PIECE_ORDER = Comparator.comparingInt(job -> job.piece);
+  private static final Comparator<PieceJob> PIECE_ORDER =
+      Comparator.comparingInt(PieceJob::getPiece);
 
   private final int slotCount;
   private final int endPiece;
   private final int anchorPiece;
-  private long anchorTurnMs;
+  private long anchorPlaybackTimeMs;
 
   /** The first piece for which no job has been created, and that was not found in the cache. */
   private int nextPiece;
@@ -23,14 +24,14 @@ final class ClockQueue extends JobQueue {
   private int skippedEndPiece;
 
   /** The turn of {@code piece} is {@code nowMs}. */
-  ClockQueue(Title title, int piece, PieceInventory inventory, Downlink downlink, long nowMs) {
-    super(title, inventory, downlink);
+  ClockQueue(Title title, int piece, PieceInventory inventory, LinkEstimator link, long nowMs) {
+    super(title, inventory, link);
     endPiece = title.getPieceCount();
     Arguments.checkRange("piece", piece, 0, endPiece - 1);
-    slotCount = countSlots(downlink.getSlotTimeMs(title.pieceBytes()), title.pieceDurationMs());
+    slotCount = countSlots(link.getSlotTimeMs(title.pieceBytes()), title.pieceDurationMs());
     nextPiece = piece;
     anchorPiece = piece;
-    anchorTurnMs = nowMs;
+    anchorPlaybackTimeMs = nowMs;
   }
 
   @Override
@@ -38,16 +39,16 @@ final class ClockQueue extends JobQueue {
     rewindToEvictedPiece(advancePlayback(nowMs), nowMs);
     int prefetchCount = Math.max(slotCount, sourceCount);
     int maxJobCount =
-        downlink.isSerial(title.pieceBytes(), title.pieceDurationMs())
+        link.isSerial(title.pieceBytes(), title.pieceDurationMs())
             ? 1
             : prefetchCount + slotCount + 1;
     for (skipHeldPieces(); nextPiece < endPiece && jobs.size() < maxJobCount; skipHeldPieces()) {
-      long turnMs = getTurnMs(nextPiece);
+      long playbackTimeMs = getPlaybackTimeMs(nextPiece);
       // A prefetched piece that is not pinned could be evicted before its turn.
       long startMs =
           jobs.size() < prefetchCount && inventory.isPinned(title.id(), nextPiece)
-              ? turnMs - limitLeadMs(leadMs, getMaxLeadMs())
-              : turnMs;
+              ? playbackTimeMs - limitLeadMs(leadMs, getMaxLeadMs())
+              : playbackTimeMs;
       if (nowMs < startMs) {
         return startMs;
       }
@@ -65,8 +66,8 @@ final class ClockQueue extends JobQueue {
   }
 
   @Override
-  long estimateTurnMs(int piece, long nowMs) {
-    return getTurnMs(piece);
+  long estimatePlaybackTimeMs(int piece, long nowMs) {
+    return getPlaybackTimeMs(piece);
   }
 
   @Override
@@ -94,10 +95,12 @@ final class ClockQueue extends JobQueue {
   int findNextPiece(long timeMs) {
     PieceJob waiting = findWaitingJob();
     if (waiting != null) {
-      return waiting.attemptCount > 0 || waiting.turnMs < timeMs ? waiting.piece : -1;
+      return waiting.getAttemptCount() > 0 || waiting.getPlaybackTimeMs() < timeMs
+          ? waiting.getPiece()
+          : -1;
     }
     // A viewer that is filling its buffer keeps its leases for as long as they deliver.
-    return nextPiece < endPiece && (!jobs.isEmpty() || getTurnMs(nextPiece) < timeMs)
+    return nextPiece < endPiece && (!jobs.isEmpty() || getPlaybackTimeMs(nextPiece) < timeMs)
         ? nextPiece
         : -1;
   }
@@ -106,15 +109,15 @@ final class ClockQueue extends JobQueue {
   int countDuePieces(int firstPiece, long timeMs) {
     int piece = firstPiece;
     while (piece < endPiece
-        && getTurnMs(piece) < timeMs
+        && getPlaybackTimeMs(piece) < timeMs
         && !inventory.containsPiece(title.id(), piece)) {
       piece++;
     }
     return piece - firstPiece;
   }
 
-  private long getTurnMs(int piece) {
-    return anchorTurnMs + (long) (piece - anchorPiece) * title.pieceDurationMs();
+  private long getPlaybackTimeMs(int piece) {
+    return anchorPlaybackTimeMs + (long) (piece - anchorPiece) * title.pieceDurationMs();
   }
 
   private void skipHeldPieces() {
@@ -140,9 +143,9 @@ final class ClockQueue extends JobQueue {
       if (findJob(piece) != null) {
         continue;
       }
-      if (getTurnMs(piece) < nowMs && (awaited == null || piece < awaited.piece)) {
+      if (getPlaybackTimeMs(piece) < nowMs && (awaited == null || piece < awaited.getPiece())) {
         // The player has probably read it already, and goes on, so the clock must go on too.
-        addJob(piece, nowMs).neededMs = Long.MAX_VALUE;
+        addJob(piece, nowMs).abandonWait();
       } else {
         nextPiece = Math.min(nextPiece, piece);
         skippedEndPiece = piece;
@@ -151,8 +154,11 @@ final class ClockQueue extends JobQueue {
   }
 
   private PieceJob addJob(int piece, long nowMs) {
-    PieceJob job = new PieceJob(piece, getTurnMs(piece), nowMs);
-    job.isStartPiece = piece == anchorPiece && job.turnMs == nowMs;
+    PieceJob job = new PieceJob(title, piece, getPlaybackTimeMs(piece), nowMs);
+    job.setAwaitedMs(job.getPlaybackTimeMs());
+    if (piece == anchorPiece && job.getPlaybackTimeMs() == nowMs) {
+      job.markAsStartPiece();
+    }
     jobs.add(job);
     jobs.sort(PIECE_ORDER);
     return job;
@@ -166,18 +172,18 @@ final class ClockQueue extends JobQueue {
     long overdueMs = nowMs - Timing.PIECE_DEADLINE_MS;
     PieceJob awaited = findAwaitedJob();
     if (awaited != null) {
-      anchorTurnMs += Math.max(0, overdueMs - getTurnMs(awaited.piece));
+      anchorPlaybackTimeMs += Math.max(0, overdueMs - getPlaybackTimeMs(awaited.getPiece()));
       for (PieceJob job : jobs) {
-        if (job.piece > awaited.piece && job.isAwaited()) {
-          job.neededMs = getTurnMs(job.piece);
+        if (job.getPiece() > awaited.getPiece() && job.isAwaited()) {
+          job.setAwaitedMs(getPlaybackTimeMs(job.getPiece()));
         }
       }
     }
-    long turnCount = Numbers.ceilDiv(overdueMs - anchorTurnMs, title.pieceDurationMs());
+    long turnCount = Numbers.ceilDiv(overdueMs - anchorPlaybackTimeMs, title.pieceDurationMs());
     int unplayedPiece =
         Math.min(
             Numbers.clamp(anchorPiece + turnCount, anchorPiece, endPiece),
-            awaited == null ? Integer.MAX_VALUE : awaited.piece);
+            awaited == null ? Integer.MAX_VALUE : awaited.getPiece());
     inventory.pinPieces(title.id(), unplayedPiece);
     return unplayedPiece;
   }

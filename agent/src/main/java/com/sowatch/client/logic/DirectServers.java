@@ -39,11 +39,6 @@ final class DirectServers {
 
   private static final int AVOIDANCE_MS = 5_000;
 
-  /** A transfer that has fewer bytes may only be waiting behind the responses to a search. */
-  private static final int MAX_CONGESTED_BYTES = 64 * 1_024;
-
-  private static final int MAX_CONGESTION_LEVEL = 3;
-
   private record Failure(Endpoint endpoint, long timeMs) {}
 
   private List<ServerAddress> servers = List.of();
@@ -51,9 +46,6 @@ final class DirectServers {
   private long nextRequestMs = Long.MIN_VALUE;
   private @Nullable SearchSchedule schedule;
   private int searchCount;
-
-  /** Rises with each late direct transfer that stalled after its first bytes. */
-  private int congestionLevel;
 
   /** The servers that were recently unreachable, whether listed or direct. */
   private List<Failure> failures = List.of();
@@ -120,39 +112,13 @@ final class DirectServers {
   }
 
   /** Returns the schedule of all running searches. Call {@link #endSearch} afterwards. */
-  SearchSchedule beginSearch(long firstRequestMs, long nowMs) {
+  SearchSchedule beginSearch(long firstRequestMs, long congestionEndMs) {
     if (schedule == null) {
-      schedule = new SearchSchedule(firstRequestMs, nowMs + getCongestionDelayMs());
+      schedule = new SearchSchedule(firstRequestMs, congestionEndMs);
       schedule.setServers(servers);
     }
     searchCount++;
     return schedule;
-  }
-
-  /**
-   * Returns whether a transfer that is judged slow or stalled is to be kept. If one server after
-   * another stalls after its first bytes, the searches themselves are filling a slow downlink.
-   */
-  boolean deferVerdict(PieceJob job, Transfer transfer, int receivedBytes, long nowMs) {
-    if (!transfer.isDirect()
-        || receivedBytes == 0
-        || receivedBytes > MAX_CONGESTED_BYTES
-        || !job.isLate(nowMs)) {
-      return false;
-    }
-    if (nowMs - job.latestAttemptMs < getCongestionDelayMs()) {
-      return true;
-    }
-    congestionLevel = Math.min(congestionLevel + 1, MAX_CONGESTION_LEVEL);
-    return false;
-  }
-
-  void recordAcceptedPiece() {
-    congestionLevel = Math.max(0, congestionLevel - 1);
-  }
-
-  private int getCongestionDelayMs() {
-    return congestionLevel == 0 ? 0 : SearchSchedule.TIMEOUT_MS << congestionLevel;
   }
 
   void endSearch() {

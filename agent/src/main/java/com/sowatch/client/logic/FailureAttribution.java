@@ -2,65 +2,127 @@ package com.sowatch.client.logic;
 
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Timing;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what a viewer accuses its sources of. A slow transfer may be the fault of the viewer's
- * own link, so its source is only suspected until a replacement has been faster.
+ * Decides which failures a viewer reports. A slow transfer may be the fault of the viewer's own
+ * link, so its source is only suspected until a replacement has been faster.
  */
 final class FailureAttribution {
+  /** {@code totalBytesPerMs} is what the downlink carried while {@code source} was failing. */
+  record Suspicion(Source source, FailureKind failure, double totalBytesPerMs) {}
+
+  /**
+   * What a job's failed transfers have shown.
+   *
+   * @param suspicion the latest source that was replaced without proof that it was at fault
+   * @param corruptPeer the latest peer that supplied the whole piece, corrupt
+   * @param corruptCopies the last segments of the stitched copies that failed verification
+   */
+  record Evidence(
+      @Nullable Suspicion suspicion,
+      boolean hasFailedVerification,
+      @Nullable Source corruptPeer,
+      List<Transfer> corruptCopies) {
+    static final Evidence NONE = new Evidence(null, false, null, List.of());
+  }
+
   /** A source that is this much faster shows that the downlink was not the limit. */
   private static final double MIN_CONFIRMING_SPEEDUP = 1.5;
 
-  private final Downlink downlink;
+  private static final int MAX_CORRUPT_COPY_COUNT = 4;
+
+  private final LinkEstimator link;
   private final SourceSelector selector;
+  private final DirectServers directServers;
   private final TransferEnvironment environment;
 
   /** The source that completed the latest piece. */
   private long previousSourceId = Long.MIN_VALUE;
 
-  FailureAttribution(Downlink downlink, SourceSelector selector, TransferEnvironment environment) {
-    this.downlink = downlink;
+  FailureAttribution(
+      LinkEstimator link,
+      SourceSelector selector,
+      DirectServers directServers,
+      TransferEnvironment environment) {
+    this.link = link;
     this.selector = selector;
+    this.directServers = directServers;
     this.environment = environment;
   }
 
-  /** Stops using the listed source of the job's running transfer. */
-  void discardSource(PieceJob job, Transfer transfer, @Nullable FailureKind failure, long nowMs) {
-    int receivedBytes = environment.getReceivedBytes(transfer);
-    FailureKind reported = FailureKind.SUSPECTED;
+  /** Stops using the listed source of the job's {@code attempt}. */
+  void discardSource(PieceJob job, Attempt attempt, @Nullable FailureKind failure, long nowMs) {
+    Source source = attempt.getTransfer().getSource();
+    int receivedBytes = environment.getReceivedBytes(attempt.getTransfer());
+    Suspicion suspicion = null;
     if (failure == FailureKind.SLOW) {
-      double bytesPerMs = job.lastBytesPerMs * downlink.getTransferCount();
-      job.suspicion = new PieceJob.Suspicion(transfer.getSource(), failure, bytesPerMs);
-    } else if (failure == FailureKind.UNREACHABLE && receivedBytes > 0 && !downlink.isFast()) {
+      suspicion = new Suspicion(source, failure, attempt.getBytesPerMs() * link.getTransferCount());
+    } else if (failure == FailureKind.UNREACHABLE && receivedBytes > 0 && !link.isFast()) {
       // A full link pauses a transfer after a lost packet.
-      double bytesPerMs = downlink.measureTransfer(job, receivedBytes, nowMs).totalBytesPerMs();
-      job.suspicion = new PieceJob.Suspicion(transfer.getSource(), failure, bytesPerMs);
-    } else {
-      reported = failure;
+      LinkEstimator.Sample sample =
+          link.measureTransfer(attempt.getStartMark(), receivedBytes, nowMs);
+      suspicion = new Suspicion(source, failure, sample.totalBytesPerMs());
     }
-    selector.discardSource(transfer.getSource(), reported, nowMs);
+    if (suspicion != null) {
+      Evidence known = job.getEvidence();
+      job.setEvidence(
+          new Evidence(
+              suspicion,
+              known.hasFailedVerification(),
+              known.corruptPeer(),
+              known.corruptCopies()));
+    }
+    selector.discardSource(source, suspicion == null ? failure : FailureKind.SUSPECTED, nowMs);
+    if (source.isServer() && failure != FailureKind.SUSPECTED) {
+      directServers.recordFailure(source, failure, nowMs);
+    }
   }
 
-  /** {@code verified} has completed the job's piece at the rates of {@code sample}. */
-  void onPieceVerified(PieceJob job, Transfer verified, Downlink.Sample sample, long nowMs) {
-    PieceJob.Suspicion suspicion = job.suspicion;
+  /**
+   * Records a copy that failed verification, and returns what to report of its last source. A
+   * stitched copy shows no source's fault until it can be compared with a verified one.
+   */
+  static @Nullable FailureKind recordCorruptCopy(PieceJob job, Transfer lastSegment) {
+    Evidence known = job.getEvidence();
+    boolean isStitched = lastSegment.getPrevious() != null;
+    List<Transfer> copies = new ArrayList<>(known.corruptCopies());
+    if (isStitched && copies.size() < MAX_CORRUPT_COPY_COUNT) {
+      copies.add(lastSegment);
+    }
+    Source source = lastSegment.getSource();
+    job.setEvidence(
+        new Evidence(
+            known.suspicion(),
+            true,
+            isStitched || source.isServer() ? known.corruptPeer() : source,
+            copies));
+    return isStitched ? null : FailureKind.CORRUPT;
+  }
+
+  /** {@code attempt} has completed the job's piece at the rates of {@code sample}. */
+  void onPieceVerified(PieceJob job, Attempt attempt, LinkEstimator.Sample sample, long nowMs) {
+    Transfer verified = attempt.getTransfer();
+    Suspicion suspicion = job.getEvidence().suspicion();
     if (suspicion != null
         && suspicion.source().getSourceId() != verified.getSource().getSourceId()
-        && downlink.isSlotRate(sample.totalBytesPerMs())
+        && link.isSlotRate(sample.totalBytesPerMs())
         && sample.totalBytesPerMs() >= MIN_CONFIRMING_SPEEDUP * suspicion.totalBytesPerMs()) {
       selector.confirmFailure(suspicion.source(), suspicion.failure(), nowMs);
     }
-    for (Transfer copy : job.suspectCopies) {
-      blameSegments(copy, verified, nowMs);
+    for (Transfer copy : job.getEvidence().corruptCopies()) {
+      reportCorruptSegments(copy, verified, nowMs);
     }
+    discardKeptSource(attempt, nowMs);
   }
 
   /** A source that is late on a used connection is replaced between pieces. */
-  void discardKeptSource(PieceJob job, Transfer transfer, DirectServers directServers, long nowMs) {
+  private void discardKeptSource(Attempt attempt, long nowMs) {
+    Transfer transfer = attempt.getTransfer();
     Source source = transfer.getSource();
-    if (job.isKeptSlow
+    if (attempt.wasKeptSlow()
         && nowMs - transfer.startedMs > Timing.PIECE_DEADLINE_MS
         && source.getSourceId() == previousSourceId) {
       if (transfer.isDirect()) {
@@ -72,26 +134,7 @@ final class FailureAttribution {
     previousSourceId = source.getSourceId();
   }
 
-  /** Returns whether another source is as slow at the same time, so that no switch would gain. */
-  boolean isSharingDownlink(List<PieceJob> jobs, PieceJob job, Transfer transfer, long nowMs) {
-    boolean hasOtherSource = false;
-    for (PieceJob other : jobs) {
-      Transfer running = other.transfer;
-      int receivedBytes = running == null ? 0 : environment.getReceivedBytes(running);
-      if (running != null
-          && receivedBytes > 0
-          && running.getSource().getSourceId() != transfer.getSource().getSourceId()) {
-        double bytesPerMs = downlink.measureTransfer(other, receivedBytes, nowMs).bytesPerMs();
-        if (bytesPerMs >= MIN_CONFIRMING_SPEEDUP * job.lastBytesPerMs) {
-          return false;
-        }
-        hasOtherSource = true;
-      }
-    }
-    return hasOtherSource;
-  }
-
-  private void blameSegments(Transfer lastSegment, Transfer verified, long nowMs) {
+  private void reportCorruptSegments(Transfer lastSegment, Transfer verified, long nowMs) {
     int endOffset = lastSegment.getOffset() + lastSegment.getLength();
     for (Transfer segment = lastSegment; segment != null; segment = segment.getPrevious()) {
       if (!segment.isDirect() && environment.isSegmentCorrupt(segment, endOffset, verified)) {

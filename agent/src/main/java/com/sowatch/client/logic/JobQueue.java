@@ -17,7 +17,7 @@ abstract class JobQueue {
 
   final Title title;
   final PieceInventory inventory;
-  final Downlink downlink;
+  final LinkEstimator link;
 
   /** The most urgent first. */
   final List<PieceJob> jobs = new ArrayList<>(2);
@@ -25,10 +25,10 @@ abstract class JobQueue {
   /** No list comes, and the server that is asked instead is so far that a reader would wait. */
   boolean isDirectPathLong;
 
-  JobQueue(Title title, PieceInventory inventory, Downlink downlink) {
+  JobQueue(Title title, PieceInventory inventory, LinkEstimator link) {
     this.title = title;
     this.inventory = inventory;
-    this.downlink = downlink;
+    this.link = link;
   }
 
   /**
@@ -43,12 +43,12 @@ abstract class JobQueue {
   abstract int getSteadyIntervalMs();
 
   /** Returns the turn of a piece that {@link #findNextPiece} has returned. */
-  final long findTurnMs(int piece, long nowMs) {
+  final long findPlaybackTimeMs(int piece, long nowMs) {
     PieceJob job = findJob(piece);
     if (job == null) {
-      return estimateTurnMs(piece, nowMs);
+      return estimatePlaybackTimeMs(piece, nowMs);
     }
-    return job.attemptCount > 0 ? nowMs : job.turnMs;
+    return job.getAttemptCount() > 0 ? nowMs : job.getPlaybackTimeMs();
   }
 
   /** Returns how far ahead of playback the cache can hold pieces. */
@@ -68,26 +68,48 @@ abstract class JobQueue {
   /** Adds the job of a piece that {@link #findEarlyPiece} has returned. */
   abstract PieceJob addEarlyJob(int piece, long nowMs);
 
-  abstract long estimateTurnMs(int piece, long nowMs);
+  abstract long estimatePlaybackTimeMs(int piece, long nowMs);
 
   /** Returns whether {@code job}, which has no transfer, may start one now. */
   abstract boolean admitJob(PieceJob job, long nowMs);
 
-  /** See {@link StarvationMonitor#prioritizeTransfer}. */
-  boolean prioritizeTransfer(PieceJob job, Transfer transfer, long nowMs) {
+  /** Returns whether some jobs can be interrupted, because no reader waits for them. */
+  boolean hasPrefetches() {
     return false;
+  }
+
+  /**
+   * Makes prefetches yield to the starved {@code job}: none starts, and running ones are
+   * interrupted if its deadline cannot wait for them.
+   */
+  void prioritizeJob(PieceJob job, long nowMs) {}
+
+  /** Returns how long the link needs for {@code job}, and the transfers that would not yield. */
+  final long estimatePriorityTimeMs(PieceJob job) {
+    int index = jobs.indexOf(job);
+    long timeMs = 0;
+    for (int i = 0; i < jobs.size(); i++) {
+      timeMs += i <= index || jobs.get(i).isAwaited() ? estimateRemainingMs(jobs.get(i)) : 0;
+    }
+    return timeMs;
+  }
+
+  /** Returns how long the whole link needs for the job's running transfer. */
+  final long estimateRemainingMs(PieceJob job) {
+    Attempt attempt = job.getAttempt();
+    return attempt == null ? 0 : link.estimateTimeMs(attempt.getRemainingBytes());
   }
 
   /** Call before the job's piece is added to the inventory. */
   abstract void completeJob(PieceJob job, long nowMs);
 
   /** A transfer has completed at the rates of {@code sample}. */
-  void recordSample(Downlink.Sample sample, long nowMs) {}
+  void recordSample(LinkEstimator.Sample sample, long nowMs) {}
 
   /** Returns whether transfers like {@code sample} are on time, yet too slow for playback. */
-  final boolean isBelowBitrate(Downlink.Sample sample) {
+  final boolean isBelowBitrate(LinkEstimator.Sample sample) {
     return sample.totalBytesPerMs() < getPlaybackBytesPerMs()
-        && !downlink.isSlotRate(sample.bytesPerMs())
+        && !link.isSlotRate(sample.bytesPerMs())
         && sample.bytesPerMs() * Timing.PIECE_DEADLINE_MS > title.pieceBytes();
   }
 
@@ -109,27 +131,16 @@ abstract class JobQueue {
 
   final @Nullable PieceJob findJob(int piece) {
     for (PieceJob job : jobs) {
-      if (job.piece == piece) {
+      if (job.getPiece() == piece) {
         return job;
       }
     }
     return null;
   }
 
-  /** Returns the bytes of all past and running transfers, except the running one of {@code job}. */
-  final long countOtherBytes(PieceJob job, TransferEnvironment environment) {
-    long byteCount = downlink.getEndedTransferBytes();
-    for (PieceJob other : jobs) {
-      if (other != job && other.transfer != null) {
-        byteCount += environment.getProgressBytes(other.transfer);
-      }
-    }
-    return byteCount;
-  }
-
   final @Nullable PieceJob findWaitingJob() {
     for (PieceJob job : jobs) {
-      if (job.isWaiting()) {
+      if (job.needsSource()) {
         return job;
       }
     }
@@ -148,21 +159,5 @@ abstract class JobQueue {
         (long) Math.ceil(slotTimeMs / (MAX_SLOT_UTILIZATION * intervalMs)),
         1,
         Limits.MAX_LIST_SIZE);
-  }
-
-  /**
-   * Returns whether {@code source} ended a corrupt stitched copy of another piece than the job's.
-   */
-  final boolean isAwaitingVerdict(Source source, PieceJob job) {
-    for (PieceJob other : jobs) {
-      for (Transfer copy : other.suspectCopies) {
-        if (other != job
-            && !source.isServer()
-            && copy.getSource().getSourceId() == source.getSourceId()) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 }

@@ -61,11 +61,11 @@ final class LeaseSchedule {
   }
 
   /**
-   * Returns when to try next to fetch the piece whose turn is at {@code turnMs}: now if it is
-   * within the lead, or if the next window would be too late.
+   * Returns when to try next to fetch the piece whose turn is at {@code playbackTimeMs}: now if it
+   * is within the lead, or if the next window would be too late.
    */
-  long findStartMs(long turnMs, WindowTiming timing, long nowMs) {
-    long leadStartMs = Math.max(nowMs, turnMs - Math.max(leadMs, timing.getMinLeadMs()));
+  long findStartMs(long playbackTimeMs, WindowTiming timing, long nowMs) {
+    long leadStartMs = Math.max(nowMs, playbackTimeMs - Math.max(leadMs, timing.getMinLeadMs()));
     if (window.isWhole()) {
       return leadStartMs;
     }
@@ -78,7 +78,7 @@ final class LeaseSchedule {
     if (nowMs > lastStartMs + WindowTiming.START_SLACK_MS) {
       return nextOpenMs;
     }
-    if (turnMs - timing.getMinLeadMs() + Cadence.START_TOLERANCE_MS < nextOpenMs) {
+    if (playbackTimeMs - timing.getMinLeadMs() + Cadence.START_TOLERANCE_MS < nextOpenMs) {
       return nowMs;
     }
     return leadStartMs <= Math.max(nowMs, lastStartMs) ? leadStartMs : nextOpenMs;

@@ -190,13 +190,13 @@ final class LeaseTable implements SourceSelector {
 
   @Override
   public @Nullable Source acquireSource(
-      int titleId, int piece, Urgency urgency, long turnMs, long nowMs) {
+      int titleId, int piece, Urgency urgency, long playbackTimeMs, long nowMs) {
     LeasedSource best = null;
     boolean isCovered = false;
-    long latestMs = Math.max(nowMs, turnMs + MAX_WINDOW_WAIT_MS + timing.getGuardMs());
+    long latestMs = Math.max(nowMs, playbackTimeMs + MAX_WINDOW_WAIT_MS + timing.getGuardMs());
     for (LeasedSource lease : leases) {
       if (lease.canServe(titleId, piece, nowMs)) {
-        long startMs = lease.schedule.findStartMs(turnMs, timing, nowMs);
+        long startMs = lease.schedule.findStartMs(playbackTimeMs, timing, nowMs);
         isCovered |= startMs <= latestMs;
         // A piece that is not due can wait for the peer that replaces a server.
         boolean isUsable =

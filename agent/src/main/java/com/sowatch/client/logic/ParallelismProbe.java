@@ -20,7 +20,7 @@ final class ParallelismProbe {
   /** Below the slot rate, totals include a new connection's slow start, which gets this long. */
   private static final int TRIAL_MS = 6_000;
 
-  private final Downlink downlink;
+  private final LinkEstimator link;
 
   // For each number of concurrent transfers, the decaying maximum and the time of the last sample.
   private final double[] totalBytesPerMs = new double[Limits.MAX_LIST_SIZE + 1];
@@ -30,11 +30,11 @@ final class ParallelismProbe {
   /** The smoothed rate of one transfer; 0 before the first sample. */
   private double bytesPerMs;
 
-  ParallelismProbe(Downlink downlink) {
-    this.downlink = downlink;
+  ParallelismProbe(LinkEstimator link) {
+    this.link = link;
   }
 
-  void recordSample(Downlink.Sample sample, long nowMs) {
+  void recordSample(LinkEstimator.Sample sample, long nowMs) {
     int count = Numbers.clamp(Math.round(sample.concurrency()), 1, Limits.MAX_LIST_SIZE);
     // One more transfer begins with a handshake and slow start, so one low sample proves nothing.
     boolean isRecent = nowMs - sampledMs[count] < RETRY_MS;
@@ -44,12 +44,12 @@ final class ParallelismProbe {
     // A fast server's first piece must not hide what a second peer adds to the current one.
     boolean isSlowerSource =
         count == 1
-            && downlink.isSlotRate(sample.bytesPerMs())
+            && link.isSlotRate(sample.bytesPerMs())
             && sample.totalBytesPerMs() * (1 + MIN_GAIN) < totalBytesPerMs[count];
     totalBytesPerMs[count] =
         Math.max(
             sample.totalBytesPerMs(),
-            isRecent && !isSlowerSource ? Downlink.DECAY_FACTOR * totalBytesPerMs[count] : 0);
+            isRecent && !isSlowerSource ? LinkEstimator.DECAY_FACTOR * totalBytesPerMs[count] : 0);
     sampledMs[count] = nowMs;
     // The harmonic mean, because a reader waits for the slower source.
     bytesPerMs =
@@ -63,22 +63,22 @@ final class ParallelismProbe {
 
   /**
    * Returns the most transfers that are known to gain, or one more if that is yet to be tried. A
-   * transfer below the slot rate may be limited by its round trip or by the downlink, so one more
-   * is tried only if all would be on time, or if they do not carry {@code playbackBytesPerMs}.
+   * transfer below the slot rate may be limited by its round trip or by the link, so one more is
+   * tried only if all would be on time, or if they do not carry {@code playbackBytesPerMs}.
    */
   int findUsefulCount(int minCount, int pieceBytes, double playbackBytesPerMs, long nowMs) {
     int count = minCount;
     while (count < Limits.MAX_LIST_SIZE
         && totalBytesPerMs[count] > 0
-        && (downlink.isSlotRate(totalBytesPerMs[count] / count)
-            || count < downlink.countTimelyTransfers(pieceBytes)
+        && (link.isSlotRate(totalBytesPerMs[count] / count)
+            || count < link.countTimelyTransfers(pieceBytes)
             || totalBytesPerMs[count] < playbackBytesPerMs)) {
       double nextBytesPerMs = totalBytesPerMs[count + 1];
       double requiredGain = computeRequiredGain(count, pieceBytes, playbackBytesPerMs);
       if (nextBytesPerMs > 0
           && nowMs - sampledMs[count + 1] < RETRY_MS
           && nextBytesPerMs < totalBytesPerMs[count] * (1 + requiredGain)) {
-        boolean isInTrial = nowMs < trialEndMs[count + 1] && !downlink.isSlotRate(nextBytesPerMs);
+        boolean isInTrial = nowMs < trialEndMs[count + 1] && !link.isSlotRate(nextBytesPerMs);
         return isInTrial ? count + 1 : count;
       }
       count++;
@@ -90,7 +90,7 @@ final class ParallelismProbe {
     boolean isOverlapNeeded =
         count == 1
             && totalBytesPerMs[count] < playbackBytesPerMs
-            && count < downlink.countTimelyTransfers(pieceBytes);
+            && count < link.countTimelyTransfers(pieceBytes);
     return isOverlapNeeded ? MIN_OVERLAP_GAIN : MIN_GAIN / count;
   }
 }

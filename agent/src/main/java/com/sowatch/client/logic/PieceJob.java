@@ -1,133 +1,253 @@
 package com.sowatch.client.logic;
 
-import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Timing;
-import java.util.List;
+import com.sowatch.protocol.Title;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The fetching of one piece, through as many transfers as it takes. */
+/**
+ * The fetching of one piece, through as many transfers as it takes. Its {@link JobQueue} sets its
+ * times, and {@link TransferRunner} changes its state.
+ */
 final class PieceJob {
-  /** {@code totalBytesPerMs} is what the downlink carried while {@code source} was failing. */
-  record Suspicion(Source source, FailureKind failure, double totalBytesPerMs) {}
+  enum State {
+    /** It has no transfer, and needs a source. */
+    WAITING,
+    TRANSFERRING,
+    /** It needs another source. The transfer continues until there is one. */
+    REPLACING
+  }
 
-  final int piece;
+  private static final long NEVER = Long.MAX_VALUE;
 
-  /** When the piece is expected to be played. */
-  long turnMs;
+  private final Title title;
+  private final int piece;
+  private State state = State.WAITING;
 
-  /** {@link Long#MAX_VALUE} until the first transfer starts. */
-  long firstAttemptMs = Long.MAX_VALUE;
+  /** Null exactly in {@link State#WAITING}. */
+  private @Nullable Attempt attempt;
 
-  /** From when playback waits for the piece; {@link Long#MAX_VALUE} if it is not known to. */
-  long neededMs;
+  private @Nullable Hedge hedge;
+  private long waitingSinceMs;
+  private long playbackTimeMs;
 
-  int attemptCount;
+  /** From when playback waits for the piece. */
+  private long awaitedMs = NEVER;
 
-  /** Playback starts or resumes with this piece, after a join or a seek. */
-  boolean isStartPiece;
+  private long firstAttemptMs = NEVER;
+  private int attemptCount;
+  private int comparisonCount;
+  private boolean isStartPiece;
+  private boolean hasPriority;
 
-  /** Since when the job has needed a source; {@link Long#MAX_VALUE} if it needs none. */
-  long waitingSinceMs;
+  // The bytes before this offset have been received, the last of them by that transfer.
+  private int offset;
+  private @Nullable Transfer lastSegment;
 
-  /** Runs from the failure of a direct attempt until some transfer receives a byte. */
-  @Nullable ServerSearch search;
+  private FailureAttribution.Evidence evidence = FailureAttribution.Evidence.NONE;
 
-  /** The running transfer. It continues while a replacement is sought. */
-  @Nullable Transfer transfer;
-
-  long latestAttemptMs;
-
-  /** The downlink's shared time at {@link #latestAttemptMs}. */
-  double startSharedMs;
-
-  /** The bytes that all other transfers had received at {@link #latestAttemptMs}. */
-  long startOtherBytes;
-
-  /** The latest time at which the viewer's own link explained the running transfer's rate. */
-  long linkLimitedMs;
-
-  long checkMs;
-  long lastCheckMs;
-  int lastReceivedBytes;
-  double lastBytesPerMs;
-
-  /** The measured round trip of the running transfer if it is from a server, or else 0. */
-  int serverRoundTripMs;
-
-  /** The checks at which the running transfer's rate grew as in slow start. */
-  int growthCount;
-
-  /** The running transfer was too slow, and was kept because a replacement would be late too. */
-  boolean isKeptSlow;
-
-  /** Prefetches yield to the job's transfers, also to a replacement of the starved one. */
-  boolean wasStarved;
-
-  /** The latest check that found new bytes. */
-  long lastProgressMs;
-
-  /** The servers that a {@link ServerComparison} has tried for this piece. */
-  int comparisonCount;
-
-  /** Before this time, no check fails a transfer that has received a byte. */
-  long firstVerdictMs;
-
-  /** When a transfer that has received no byte fails. */
-  long connectDeadlineMs;
-
-  /** The transfer's start, or the last check at which it had received no byte. */
-  long silentUntilMs;
-
-  long silenceCheckMs;
-
-  // The received bytes, and the first check of the silence monitor that saw them.
-  int progressBytes;
-  long progressMs;
-
-  // What earlier transfers have supplied.
-  @Nullable Transfer lastSegment;
-  int offset;
-
-  boolean hasFailedVerification;
-
-  /** The latest peer that supplied the whole piece, corrupt. */
-  @Nullable Source corruptPeer;
-
-  /** The last segments of stitched copies that failed verification. */
-  List<Transfer> suspectCopies = List.of();
-
-  /** The latest source that was replaced without proof that it was at fault. */
-  @Nullable Suspicion suspicion;
-
-  PieceJob(int piece, long turnMs, long nowMs) {
+  PieceJob(Title title, int piece, long playbackTimeMs, long nowMs) {
+    this.title = title;
     this.piece = piece;
-    this.turnMs = turnMs;
-    neededMs = turnMs;
+    this.playbackTimeMs = playbackTimeMs;
     waitingSinceMs = nowMs;
   }
 
-  long getDeadlineMs() {
-    return Math.min(turnMs, firstAttemptMs) + Timing.PIECE_DEADLINE_MS;
+  Title getTitle() {
+    return title;
   }
 
-  /** Unlike the deadline, this does not rely on an estimate of a reader's pace. */
+  int getPiece() {
+    return piece;
+  }
+
+  /** Returns when the piece is expected to be played. */
+  long getPlaybackTimeMs() {
+    return playbackTimeMs;
+  }
+
+  void setPlaybackTimeMs(long timeMs) {
+    playbackTimeMs = timeMs;
+  }
+
+  long getDeadlineMs() {
+    return Math.min(playbackTimeMs, firstAttemptMs) + Timing.PIECE_DEADLINE_MS;
+  }
+
+  /** Returns from when playback waits for the piece, or {@link Long#MAX_VALUE}. */
+  long getAwaitedMs() {
+    return awaitedMs;
+  }
+
+  boolean isAwaited() {
+    return awaitedMs != NEVER;
+  }
+
+  void setAwaitedMs(long timeMs) {
+    awaitedMs = timeMs;
+  }
+
+  /** Playback no longer waits, so the time of failed attempts no longer counts. */
+  void abandonWait() {
+    awaitedMs = NEVER;
+    firstAttemptMs = attempt == null ? NEVER : attempt.getStartMs();
+  }
+
+  /** Returns from when lateness counts. Unlike the deadline, that is not an estimate. */
+  long getWaitStartMs() {
+    return Math.min(awaitedMs, firstAttemptMs);
+  }
+
   boolean isLate(long nowMs) {
     return nowMs - Timing.PIECE_DEADLINE_MS > getWaitStartMs();
   }
 
-  long getWaitStartMs() {
-    return Math.min(neededMs, firstAttemptMs);
+  /** Playback starts or resumes with this piece, after a join or a seek. */
+  void markAsStartPiece() {
+    isStartPiece = true;
   }
 
-  long getNextCheckMs() {
-    return Math.min(checkMs, silenceCheckMs);
+  /** Returns true once after {@link #markAsStartPiece}. */
+  boolean takeStartMark() {
+    boolean wasMarked = isStartPiece;
+    isStartPiece = false;
+    return wasMarked;
   }
 
-  boolean isAwaited() {
-    return neededMs != Long.MAX_VALUE;
+  boolean needsSource() {
+    return state != State.TRANSFERRING;
   }
 
-  boolean isWaiting() {
-    return waitingSinceMs != Long.MAX_VALUE;
+  /** Returns whether the job has no open request. */
+  boolean isIdle() {
+    return state == State.WAITING && hedge == null;
+  }
+
+  /** Returns since when the job {@linkplain #needsSource needs a source}. */
+  long getWaitingSinceMs() {
+    return waitingSinceMs;
+  }
+
+  /** The queue has held the job back, which does not count as waiting for a source. */
+  void restartWait(long nowMs) {
+    checkState(State.WAITING);
+    waitingSinceMs = nowMs;
+  }
+
+  @Nullable Attempt getAttempt() {
+    return attempt;
+  }
+
+  int getAttemptCount() {
+    return attemptCount;
+  }
+
+  /** Returns a request for the bytes that no ended transfer has supplied. */
+  Transfer createTransfer(Source source, long nowMs) {
+    return new Transfer(title, piece, offset, source, lastSegment, nowMs);
+  }
+
+  /** Returns the length of {@link #createTransfer}'s request. */
+  int getMissingBytes() {
+    return title.getPieceLength(piece) - offset;
+  }
+
+  boolean hasReceivedBytes() {
+    return offset > 0;
+  }
+
+  /** From {@code WAITING} to {@code TRANSFERRING}. */
+  void beginAttempt(Attempt newAttempt) {
+    checkState(State.WAITING);
+    state = State.TRANSFERRING;
+    attempt = newAttempt;
+    attemptCount++;
+    firstAttemptMs = Math.min(firstAttemptMs, newAttempt.getStartMs());
+    // A hedged request may begin before the end of the bytes that were received meanwhile.
+    offset = newAttempt.getTransfer().getOffset();
+    lastSegment = newAttempt.getTransfer().getPrevious();
+  }
+
+  /** From {@code TRANSFERRING} or {@code REPLACING} to {@code REPLACING}. */
+  void requestReplacement(long nowMs) {
+    Objects.requireNonNull(attempt);
+    state = State.REPLACING;
+    waitingSinceMs = nowMs;
+  }
+
+  /** To {@code WAITING}. The next transfer resumes after the attempt's {@code receivedBytes}. */
+  void endAttempt(int receivedBytes, long nowMs) {
+    Transfer transfer = Objects.requireNonNull(attempt).getTransfer();
+    // The last byte is left to the next transfer, whose completion triggers verification.
+    int keptBytes = Math.min(receivedBytes, transfer.getLength() - 1);
+    if (keptBytes > 0) {
+      lastSegment = transfer;
+      offset += keptBytes;
+    }
+    waitingSinceMs = state == State.TRANSFERRING ? nowMs : waitingSinceMs;
+    state = State.WAITING;
+    attempt = null;
+  }
+
+  /** The received bytes have failed verification. */
+  void discardBytes() {
+    checkState(State.WAITING);
+    offset = 0;
+    lastSegment = null;
+  }
+
+  /** The queue has interrupted the job. Its deadline starts anew, since no source is at fault. */
+  void resetAttempts(long nowMs) {
+    restartWait(nowMs);
+    attemptCount = 0;
+    hasPriority = false;
+    firstAttemptMs = NEVER;
+  }
+
+  @Nullable Hedge getHedge() {
+    return hedge;
+  }
+
+  boolean isSearching() {
+    return hedge instanceof ServerSearch;
+  }
+
+  void beginHedge(Hedge newHedge) {
+    if (hedge != null) {
+      throw new IllegalStateException("piece " + piece + " already has a hedge");
+    }
+    hedge = newHedge;
+    comparisonCount += newHedge instanceof Comparison ? 1 : 0;
+  }
+
+  void endHedge() {
+    hedge = null;
+  }
+
+  int getComparisonCount() {
+    return comparisonCount;
+  }
+
+  /** Prefetches yield to the job's running transfer, and to any that replaces it. */
+  void grantPriority() {
+    hasPriority = true;
+  }
+
+  boolean hasPriority() {
+    return hasPriority && attempt != null;
+  }
+
+  FailureAttribution.Evidence getEvidence() {
+    return evidence;
+  }
+
+  void setEvidence(FailureAttribution.Evidence newEvidence) {
+    evidence = newEvidence;
+  }
+
+  private void checkState(State expected) {
+    if (state != expected) {
+      throw new IllegalStateException("piece " + piece + " is " + state + "; expected " + expected);
+    }
   }
 }

@@ -66,7 +66,7 @@ final class ReadStream {
   }
 
   /** Returns when a reader at the track's mean bitrate would reach {@code laterPiece}. */
-  long getTurnMs(int laterPiece) {
+  long getPlaybackTimeMs(int laterPiece) {
     long byteCount = (long) laterPiece * pieceBytes - position;
     return lastReadMs + (long) ((double) byteCount / pieceBytes * track.pieceDurationMs());
   }

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReaderQueue extends JobQueue {
   private static final Comparator<PieceJob> URGENCY_ORDER =
-      Comparator.<PieceJob>comparingLong(job -> job.neededMs)
-          .thenComparingLong(job -> job.turnMs)
-          .thenComparingInt(job -> job.piece);
+      Comparator.comparingLong(PieceJob::getAwaitedMs)
+          .thenComparingLong(PieceJob::getPlaybackTimeMs)
+          .thenComparingInt(PieceJob::getPiece);
 
   /** A stream's window covers this much, or the sources' lead if that is longer. */
   private static final int READ_AHEAD_MS = 60_000;
@@ -60,7 +60,7 @@ final class ReaderQueue extends JobQueue {
   private final MemoryCache memory;
   private final ObjLongConsumer<PieceJob> transferCanceller;
   private final ParallelismProbe probe;
-  private final StarvationMonitor starvation;
+
   private final int peakFactor;
 
   /** Oldest first. */
@@ -82,15 +82,14 @@ final class ReaderQueue extends JobQueue {
       List<Track> tracks,
       PieceInventory inventory,
       MemoryCache memory,
-      Downlink downlink,
-      TransferEnvironment environment,
+      LinkEstimator link,
       ObjLongConsumer<PieceJob> transferCanceller) {
-    super(title, inventory, downlink);
+    super(title, inventory, link);
     this.memory = memory;
     this.transferCanceller = transferCanceller;
     streams = new ReadStreams(tracks, title.pieceBytes());
-    probe = new ParallelismProbe(downlink);
-    starvation = new StarvationMonitor(jobs, downlink, environment, this::interruptJob);
+    probe = new ParallelismProbe(link);
+
     peakFactor = tracks.size() > 1 ? RENDITION_PEAK_FACTOR : FILE_PEAK_FACTOR;
   }
 
@@ -109,26 +108,22 @@ final class ReaderQueue extends JobQueue {
     stream.recordWait(nowMs);
     PieceJob job = findJob(stream.piece);
     job = job == null ? addJob(stream.piece, nowMs, nowMs) : job;
-    if (isNewStream
-        && job.transfer == null
-        && job.search == null
-        && nextStartMs <= nowMs + START_BURST_MS) {
-      job.isStartPiece = true;
+    if (isNewStream && job.isIdle() && nextStartMs <= nowMs + START_BURST_MS) {
+      job.markAsStartPiece();
       nextStartMs = Math.max(nextStartMs, nowMs) + START_SPACING_MS;
     }
-    job.turnMs = Math.min(job.turnMs, nowMs);
-    job.neededMs = Math.min(job.neededMs, nowMs);
+    job.setPlaybackTimeMs(Math.min(job.getPlaybackTimeMs(), nowMs));
+    job.setAwaitedMs(Math.min(job.getAwaitedMs(), nowMs));
   }
 
   /** The last reader that was blocked on {@code job} has given up. */
   void abandonJob(PieceJob job) {
-    job.neededMs = Long.MAX_VALUE;
-    job.firstAttemptMs = job.transfer == null ? Long.MAX_VALUE : job.latestAttemptMs;
-    streams.suspendStreamsAt(job.piece);
+    job.abandonWait();
+    streams.suspendStreamsAt(job.getPiece());
   }
 
   @Override
-  void recordSample(Downlink.Sample sample, long nowMs) {
+  void recordSample(LinkEstimator.Sample sample, long nowMs) {
     probe.recordSample(sample, nowMs);
   }
 
@@ -161,39 +156,56 @@ final class ReaderQueue extends JobQueue {
     }
     for (PieceJob job : unneededJobs) {
       // A healthy transfer may finish as long as it delays no reader.
-      if (isReaderBlocked || job.isWaiting()) {
+      if (isReaderBlocked || job.needsSource()) {
         suspendJob(job, nowMs);
       }
     }
     jobs.sort(URGENCY_ORDER);
-    return Math.min(nextMs, starvation.poll(nowMs));
+    return nextMs;
   }
 
   @Override
-  boolean prioritizeTransfer(PieceJob job, Transfer transfer, long nowMs) {
-    return starvation.prioritizeTransfer(job, transfer, nowMs);
+  boolean hasPrefetches() {
+    return true;
+  }
+
+  @Override
+  void prioritizeJob(PieceJob job, long nowMs) {
+    job.grantPriority();
+    long spareMs = job.getDeadlineMs() - nowMs - TransferPolicy.STARVED_SLACK_MS;
+    if (estimateRemainingMs(job) >= spareMs) {
+      return;
+    }
+    long remainingMs = jobs.stream().mapToLong(this::estimateRemainingMs).sum();
+    for (int i = jobs.size() - 1; jobs.get(i) != job && remainingMs >= spareMs; i--) {
+      PieceJob other = jobs.get(i);
+      if (other.getAttempt() != null && !other.isAwaited()) {
+        remainingMs -= estimateRemainingMs(other);
+        interruptJob(other, nowMs);
+      }
+    }
   }
 
   /** An awaited piece takes the slot of a prefetch, which resumes later. */
   @Override
   boolean admitJob(PieceJob job, long nowMs) {
     if (job.isAwaited()) {
-      for (int i = jobs.size() - 1; i >= 0 && downlink.getTransferCount() >= slotCount; i--) {
+      for (int i = jobs.size() - 1; i >= 0 && link.getTransferCount() >= slotCount; i--) {
         if (!jobs.get(i).isAwaited()) {
           interruptJob(jobs.get(i), nowMs);
         }
       }
-      return downlink.getTransferCount() < slotCount;
+      return link.getTransferCount() < slotCount;
     }
     PieceJob firstWaiting = findWaitingJob();
-    if (downlink.getTransferCount() < prefetchCount
-        && !starvation.hasStarvedJob()
+    if (link.getTransferCount() < prefetchCount
+        && jobs.stream().noneMatch(PieceJob::hasPriority)
         && (firstWaiting == null || !firstWaiting.isAwaited())) {
       return true;
     }
     // Time in the queue is no reason to ask a server directly.
-    job.turnMs = Math.max(job.turnMs, nowMs);
-    job.waitingSinceMs = nowMs;
+    job.setPlaybackTimeMs(Math.max(job.getPlaybackTimeMs(), nowMs));
+    job.restartWait(nowMs);
     return false;
   }
 
@@ -201,7 +213,7 @@ final class ReaderQueue extends JobQueue {
   void completeJob(PieceJob job, long nowMs) {
     jobs.remove(job);
     if (job.isAwaited()) {
-      streams.resumeStreamsAt(job.piece, nowMs);
+      streams.resumeStreamsAt(job.getPiece(), nowMs);
     }
   }
 
@@ -233,14 +245,14 @@ final class ReaderQueue extends JobQueue {
 
   @Override
   PieceJob addEarlyJob(int piece, long nowMs) {
-    return addJob(piece, estimateTurnMs(piece, nowMs), nowMs);
+    return addJob(piece, estimatePlaybackTimeMs(piece, nowMs), nowMs);
   }
 
   @Override
-  long estimateTurnMs(int piece, long nowMs) {
+  long estimatePlaybackTimeMs(int piece, long nowMs) {
     for (ReadStream stream : streams.listActiveStreams()) {
       if (stream.piece < piece && piece < stream.track.endPiece()) {
-        return stream.getTurnMs(piece);
+        return stream.getPlaybackTimeMs(piece);
       }
     }
     return nowMs;
@@ -250,24 +262,25 @@ final class ReaderQueue extends JobQueue {
   @Override
   int findNextPiece(long timeMs) {
     PieceJob waiting = findWaitingJob();
-    if (waiting != null && (waiting.attemptCount > 0 || waiting.turnMs < timeMs)) {
-      return waiting.piece;
+    if (waiting != null
+        && (waiting.getAttemptCount() > 0 || waiting.getPlaybackTimeMs() < timeMs)) {
+      return waiting.getPiece();
     }
     int nextPiece = -1;
     long earliestMs = Long.MAX_VALUE;
     for (ReadStream stream : streams.listActiveStreams()) {
-      long turnMs = stream.getTurnMs(stream.nextPiece);
+      long playbackTimeMs = stream.getPlaybackTimeMs(stream.nextPiece);
       boolean isExpected =
           stream.nextPiece < stream.endPiece
-              ? turnMs < timeMs || (waiting == null && !jobs.isEmpty())
-              : turnMs < timeMs && turnMs > updatedMs - IDLE_READER_MS;
-      if (isExpected && stream.nextPiece < stream.track.endPiece() && turnMs < earliestMs) {
+              ? playbackTimeMs < timeMs || (waiting == null && !jobs.isEmpty())
+              : playbackTimeMs < timeMs && playbackTimeMs > updatedMs - IDLE_READER_MS;
+      if (isExpected && stream.nextPiece < stream.track.endPiece() && playbackTimeMs < earliestMs) {
         nextPiece = stream.nextPiece;
-        earliestMs = turnMs;
+        earliestMs = playbackTimeMs;
       }
     }
     // The leases outlast the final piece of a track, because the next read may be of another.
-    return nextPiece < 0 && waiting == null && !jobs.isEmpty() ? jobs.get(0).piece : nextPiece;
+    return nextPiece < 0 && waiting == null && !jobs.isEmpty() ? jobs.get(0).getPiece() : nextPiece;
   }
 
   @Override
@@ -276,7 +289,7 @@ final class ReaderQueue extends JobQueue {
     for (ReadStream stream : streams.listActiveStreams()) {
       while (stream.piece < piece
           && piece < stream.endPiece
-          && stream.getTurnMs(piece) < timeMs
+          && stream.getPlaybackTimeMs(piece) < timeMs
           && !isHeld(piece)) {
         piece++;
       }
@@ -296,9 +309,9 @@ final class ReaderQueue extends JobQueue {
     playbackBytesPerMs = piecesPerMs * title.pieceBytes();
     double intervalMs = 1 / piecesPerMs;
     int meanCount =
-        downlink.isSerial(title.pieceBytes(), intervalMs)
+        link.isSerial(title.pieceBytes(), intervalMs)
             ? 1
-            : countSlots(downlink.getSlotTimeMs(title.pieceBytes()), intervalMs);
+            : countSlots(link.getSlotTimeMs(title.pieceBytes()), intervalMs);
     int peakCount = probe.countTransfers(peakFactor * starvedPiecesPerMs * title.pieceBytes());
     // It does not fall with each fast transfer, because every rise costs a list.
     starvedSlotCount =
@@ -310,13 +323,14 @@ final class ReaderQueue extends JobQueue {
     int awaitedCount = 0;
     long nextMs = Long.MAX_VALUE;
     for (PieceJob job : jobs) {
-      if (job.isAwaited() && (job.transfer != null || nowMs >= job.neededMs + MAX_QUEUE_MS)) {
+      if (job.isAwaited()
+          && (job.getAttempt() != null || nowMs >= job.getAwaitedMs() + MAX_QUEUE_MS)) {
         awaitedCount++;
       } else if (job.isAwaited()) {
-        nextMs = Math.min(nextMs, job.neededMs + MAX_QUEUE_MS);
+        nextMs = Math.min(nextMs, job.getAwaitedMs() + MAX_QUEUE_MS);
       }
     }
-    awaitedCount = Math.min(awaitedCount, downlink.countTimelyTransfers(title.pieceBytes()));
+    awaitedCount = Math.min(awaitedCount, link.countTimelyTransfers(title.pieceBytes()));
     slotCount =
         Numbers.clamp(Math.max(starvedSlotCount, awaitedCount), meanCount, Limits.MAX_LIST_SIZE);
     boolean isSteady = piecesPerMs > 0 && starvedPiecesPerMs == 0 && slotCount == meanCount;
@@ -341,13 +355,16 @@ final class ReaderQueue extends JobQueue {
     long nextMs = Long.MAX_VALUE;
     int piece = findMissingPiece(stream.piece + 1);
     for (; piece < stream.endPiece; piece = findMissingPiece(piece + 1), jobCount++) {
-      long turnMs =
-          piece < starvedEndPiece ? nowMs : Math.max(nowMs, stream.getTurnMs(piece) - advanceMs);
+      long playbackTimeMs =
+          piece < starvedEndPiece
+              ? nowMs
+              : Math.max(nowMs, stream.getPlaybackTimeMs(piece) - advanceMs);
       PieceJob job = findJob(piece);
       if (job != null) {
         unneededJobs.remove(job);
-        if (job.attemptCount == 0 && !job.isAwaited()) {
-          job.turnMs = turnMs > nowMs ? turnMs : Math.min(job.turnMs, nowMs);
+        if (job.getAttemptCount() == 0 && !job.isAwaited()) {
+          job.setPlaybackTimeMs(
+              playbackTimeMs > nowMs ? playbackTimeMs : Math.min(job.getPlaybackTimeMs(), nowMs));
         }
         continue;
       }
@@ -359,32 +376,31 @@ final class ReaderQueue extends JobQueue {
       if (jobCount >= prefetchCount) {
         break;
       }
-      long startMs = turnMs - leadMs;
+      long startMs = playbackTimeMs - leadMs;
       if (nowMs < startMs) {
         nextMs = startMs;
         break;
       }
-      addJob(piece, turnMs, nowMs);
+      addJob(piece, playbackTimeMs, nowMs);
     }
     stream.nextPiece = piece;
     return nextMs;
   }
 
-  private PieceJob addJob(int piece, long turnMs, long nowMs) {
+  private PieceJob addJob(int piece, long playbackTimeMs, long nowMs) {
     PieceJob job = removeSuspendedJob(piece);
     if (job == null) {
-      job = new PieceJob(piece, turnMs, nowMs);
+      job = new PieceJob(title, piece, playbackTimeMs, nowMs);
     }
-    job.turnMs = turnMs;
-    job.neededMs = Long.MAX_VALUE;
-    job.waitingSinceMs = nowMs;
+    job.setPlaybackTimeMs(playbackTimeMs);
+    job.restartWait(nowMs);
     jobs.add(job);
     return job;
   }
 
   private @Nullable PieceJob removeSuspendedJob(int piece) {
     for (int i = 0; i < suspendedJobs.size(); i++) {
-      if (suspendedJobs.get(i).piece == piece) {
+      if (suspendedJobs.get(i).getPiece() == piece) {
         return suspendedJobs.remove(i);
       }
     }
@@ -394,7 +410,7 @@ final class ReaderQueue extends JobQueue {
   private void suspendJob(PieceJob job, long nowMs) {
     interruptJob(job, nowMs);
     jobs.remove(job);
-    if (job.offset > 0) {
+    if (job.hasReceivedBytes()) {
       suspendedJobs.add(job);
       if (suspendedJobs.size() > MAX_SUSPENDED_JOB_COUNT) {
         suspendedJobs.remove(0);
@@ -402,13 +418,9 @@ final class ReaderQueue extends JobQueue {
     }
   }
 
-  /** The job's deadline starts anew, because no source has caused the delay. */
   private void interruptJob(PieceJob job, long nowMs) {
     transferCanceller.accept(job, nowMs);
-    job.attemptCount = 0;
-    job.wasStarved = false;
-    job.firstAttemptMs = Long.MAX_VALUE;
-    job.waitingSinceMs = nowMs;
+    job.resetAttempts(nowMs);
   }
 
   private boolean isAwaited(int piece) {

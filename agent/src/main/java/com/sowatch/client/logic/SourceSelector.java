@@ -22,9 +22,10 @@ public interface SourceSelector {
    * Returns a source for one transfer of the piece, or null if there is none yet. The fetcher asks
    * again at each poll, and eventually asks a server directly.
    *
-   * @param turnMs the piece's turn, or for a later attempt, when the last one failed
+   * @param playbackTimeMs the piece's turn, or for a later attempt, when the last one failed
    */
-  @Nullable Source acquireSource(int titleId, int piece, Urgency urgency, long turnMs, long nowMs);
+  @Nullable Source acquireSource(
+      int titleId, int piece, Urgency urgency, long playbackTimeMs, long nowMs);
 
   /** Returns when a due piece stops waiting for a list that earlier pieces have waited for too. */
   default long findListTimeoutMs(int titleId, int piece, long nowMs) {

@@ -18,17 +18,6 @@ public final class Transfer {
   final long expiryMs;
   boolean isCopy;
 
-  // The latest sample of the StarvationMonitor.
-  long sampledMs;
-  int sampledBytes;
-  double sampledBytesPerMs;
-
-  /** Some sample found no byte. */
-  boolean hasLateFirstByte;
-
-  /** If other transfers have starved this one, until when its rate may not be its source's. */
-  long recoveryEndMs = Long.MIN_VALUE;
-
   Transfer(
       Title title, int piece, int offset, Source source, @Nullable Transfer previous, long nowMs) {
     this.title = title;
@@ -39,7 +28,17 @@ public final class Transfer {
     ticket = source.getTicket();
     expiryMs = source.getExpiryMs();
     startedMs = nowMs;
-    sampledMs = nowMs;
+  }
+
+  /** Returns a request to {@code otherSource} for what follows this one's {@code receivedBytes}. */
+  Transfer createContinuation(int receivedBytes, Source otherSource, long nowMs) {
+    return new Transfer(
+        title,
+        piece,
+        offset + receivedBytes,
+        otherSource,
+        receivedBytes > 0 ? this : previous,
+        nowMs);
   }
 
   public Title getTitle() {

@@ -76,9 +76,11 @@ final class UsageCounter {
 
   private @Nullable Wait takePreviousWait(PieceJob job, long nowMs) {
     for (int i = 0; i < abandonedWaits.size(); i++) {
-      if (abandonedWaits.get(i).piece() == job.piece) {
+      if (abandonedWaits.get(i).piece() == job.getPiece()) {
         Wait wait = abandonedWaits.remove(i);
-        return Math.min(job.neededMs, nowMs) - wait.endMs() <= MAX_REPEAT_DELAY_MS ? wait : null;
+        return Math.min(job.getAwaitedMs(), nowMs) - wait.endMs() <= MAX_REPEAT_DELAY_MS
+            ? wait
+            : null;
       }
     }
     return null;
@@ -87,7 +89,7 @@ final class UsageCounter {
   private static Wait extendWait(@Nullable Wait previous, PieceJob job, long nowMs) {
     long startMs = job.getWaitStartMs();
     return new Wait(
-        job.piece, previous == null ? startMs : Math.min(startMs, previous.startMs()), nowMs);
+        job.getPiece(), previous == null ? startMs : Math.min(startMs, previous.startMs()), nowMs);
   }
 
   private static boolean isNewlyLate(Wait wait, @Nullable Wait previous) {

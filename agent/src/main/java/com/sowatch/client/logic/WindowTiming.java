@@ -92,13 +92,13 @@ final class WindowTiming {
   }
 
   /** A copy takes half of a slot, and can start in any frame. */
-  Cadence buildCopyCadence(Downlink downlink, int pieceBytes) {
+  Cadence buildCopyCadence(LinkEstimator link, int pieceBytes) {
     return new Cadence(
         pieceBytes,
         Numbers.clamp(
-            2 * downlink.getSlotTimeMs(pieceBytes), Cadence.MIN_INTERVAL_MS, Cadence.MAX_START_MS),
+            2 * link.getSlotTimeMs(pieceBytes), Cadence.MIN_INTERVAL_MS, Cadence.MAX_START_MS),
         LeaseWindow.FRAME_MS,
-        Numbers.clamp(downlink.estimateBestTimeMs(pieceBytes), 0, 65_535),
+        Numbers.clamp(link.estimateBestTimeMs(pieceBytes), 0, 65_535),
         SETUP_MS,
         getGuardMs(),
         0);
@@ -117,13 +117,15 @@ final class WindowTiming {
     }
     int pieceBytes = queue.title.pieceBytes();
     // A measured time includes a setup, which may have been short.
-    long measuredMs = queue.downlink.estimateBestTimeMs(pieceBytes);
+    long measuredMs = queue.link.estimateBestTimeMs(pieceBytes);
     long downlinkMs = Math.max(measuredMs * 3 / 4, measuredMs - SETUP_MS);
     return new Cadence(
         pieceBytes,
         intervalMs,
         Numbers.clamp(
-            queue.findTurnMs(firstPiece, nowMs) - minLeadMs - nowMs, 0, Cadence.MAX_START_MS),
+            queue.findPlaybackTimeMs(firstPiece, nowMs) - minLeadMs - nowMs,
+            0,
+            Cadence.MAX_START_MS),
         Numbers.clamp(downlinkMs, 0, 65_535),
         SETUP_MS + overrunMarginMs,
         getGuardMs(),

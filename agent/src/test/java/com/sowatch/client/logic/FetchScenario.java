@@ -28,7 +28,9 @@ enum FetchScenario {
   /** Round trips of 150 to 450 ms, with a fault every 40 s. */
   LONG_PATH(1_500, 6_000, 150, 450, false, 40_000),
   /** No tracker answers, and the first two servers are slow. */
-  SLOW_SERVERS(700, 6_000, 10, 150, false, 0);
+  SLOW_SERVERS(700, 6_000, 10, 150, false, 0),
+  /** 0.4 to 1.2 Mbit/s with a long queue: round trips of 0.5 to 1.5 s. No source fails. */
+  THROTTLED_LINK(50, 150, 500, 1_500, false, 0);
 
   /**
    * The outcome of one playback.

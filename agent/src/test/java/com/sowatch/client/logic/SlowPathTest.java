@@ -77,31 +77,14 @@ class SlowPathTest extends ClusterFixture {
 
   @Test
   void slowStartOfASecondTransferDoesNotHideItsGain() {
-    var probe = new ParallelismProbe(new Downlink(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND));
-    probe.recordSample(new Downlink.Sample(420, 420), 0);
-    probe.recordSample(new Downlink.Sample(420, 840), 600);
+    var probe =
+        new ParallelismProbe(new LinkEstimator(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND));
+    probe.recordSample(new LinkEstimator.Sample(420, 420), 0);
+    probe.recordSample(new LinkEstimator.Sample(420, 840), 600);
 
-    probe.recordSample(new Downlink.Sample(80, 160), 700);
+    probe.recordSample(new LinkEstimator.Sample(80, 160), 700);
 
     assertThat(probe.findUsefulCount(1, 250_000, 750, 700)).isGreaterThan(1);
-  }
-
-  @Test
-  void newConnectionToAServerGetsThreeRoundTripsOnASlowDownlink() {
-    var downlink = new Downlink(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
-    downlink.recordSample(new Downlink.Sample(580, 580));
-    var latency = new PathLatency();
-    latency.recordTrackerRoundTrip(120);
-    var monitor =
-        new SilenceMonitor(downlink, latency, new LeaseTable(new PathTable(viewer)), viewer);
-    var source = new DirectServers.DirectSource(cluster.servers.getFirst());
-    var transfer = new Transfer(TITLE, 0, 0, source, null, 0);
-    viewer.startTransfer(transfer);
-    var job = new PieceJob(0, 0, 0);
-    monitor.onTransferStarted(job, transfer, 0);
-
-    assertThat(monitor.checkTransfer(job, transfer, 350)).isFalse();
-    assertThat(monitor.checkTransfer(job, transfer, 370)).isTrue();
   }
 
   @ParameterizedTest
@@ -329,14 +312,13 @@ class SlowPathTest extends ClusterFixture {
 
   @Test
   void unequalSharesOfAFullDownlinkDoNotAddSlots() {
-    var downlink = new Downlink(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
+    var downlink = new LinkEstimator(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
     var probe = new ParallelismProbe(downlink);
-    probe.recordSample(new Downlink.Sample(500, 500), 0);
-    var job = new PieceJob(0, 0, 0);
-    downlink.onTransferStarted(job, 0);
-    downlink.onTransferStarted(new PieceJob(1, 0, 0), 0);
+    probe.recordSample(new LinkEstimator.Sample(500, 500), 0);
+    LinkEstimator.Mark start = downlink.onTransferStarted(0, 0);
+    downlink.onTransferStarted(0, 0);
 
-    Downlink.Sample sample = downlink.measureLink(job, 450_000, 50_000, 1_000);
+    LinkEstimator.Sample sample = downlink.measureLink(start, 450_000, 50_000, 1_000);
     downlink.recordSample(sample);
     probe.recordSample(sample, 1_000);
 
@@ -349,9 +331,10 @@ class SlowPathTest extends ClusterFixture {
 
   @Test
   void smallGainKeepsASecondTransferOnlyBelowTheBitrate() {
-    var probe = new ParallelismProbe(new Downlink(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND));
-    probe.recordSample(new Downlink.Sample(215, 215), 0);
-    probe.recordSample(new Downlink.Sample(120, 240), 600);
+    var probe =
+        new ParallelismProbe(new LinkEstimator(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND));
+    probe.recordSample(new LinkEstimator.Sample(215, 215), 0);
+    probe.recordSample(new LinkEstimator.Sample(120, 240), 600);
 
     assertThat(probe.findUsefulCount(1, 64_000, 250, 10_000)).isGreaterThan(1);
     assertThat(probe.findUsefulCount(1, 64_000, 200, 10_000)).isEqualTo(1);

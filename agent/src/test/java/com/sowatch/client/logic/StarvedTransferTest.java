@@ -1,10 +1,12 @@
 package com.sowatch.client.logic;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Title;
 import com.sowatch.testing.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +70,41 @@ class StarvedTransferTest extends ClusterFixture {
     assertThat(viewer.getReportedFailures())
         .extracting(SourceFailure::sourceId)
         .containsOnly(peer.getPeerId());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, true", "300, 0, false", "0, 600, false"})
+  void prefetchesYieldOnlyOnAShortPath(int roundTripMs, int firstByteMs, boolean isYieldExpected) {
+    server.uploadBytesPerMs = 5;
+    server.roundTripMs = roundTripMs;
+    // Only a late first byte shows the round trip of a QUIC connection.
+    viewer.firstByteDelayMs = firstByteMs - 3 * roundTripMs;
+    var link = new LinkEstimator(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
+    link.recordSample(new LinkEstimator.Sample(200, 200));
+    var servers = new DirectServers();
+    servers.setServers(cluster.servers);
+    var runner =
+        new TransferRunner(
+            link, new LeaseTable(new PathTable(viewer)), servers, new UsageCounter(), viewer);
+    var title = new Title(1, 100_000_000, 250_000, 1_000);
+    var queue =
+        new ReaderQueue(title, List.of(), viewer.inventory, viewer, link, runner::cancelJob);
+    for (int piece = 0; piece < 2; piece++) {
+      queue.jobs.add(new PieceJob(title, piece, cluster.nowMs, cluster.nowMs));
+      runner.startTransfer(
+          queue, queue.jobs.getLast(), requireNonNull(servers.selectServer(0)), cluster.nowMs);
+    }
+
+    for (int step = 0; step < 5; step++) {
+      cluster.runFor(500);
+      queue.jobs.forEach(job -> runner.recordProgress(job, cluster.nowMs));
+      queue.jobs.forEach(job -> runner.checkJob(queue, job, cluster.nowMs));
+    }
+
+    assertThat(queue.jobs.getFirst().hasPriority()).isEqualTo(isYieldExpected);
+    assertThat(queue.jobs.getLast().getAttemptCount() == 0)
+        .as("interrupted")
+        .isEqualTo(isYieldExpected);
   }
 
   /** For 30 s, {@code starved} sends almost nothing while {@code dominant} is uploading. */

@@ -137,7 +137,7 @@ class TrackerOutageTest extends ClusterFixture {
 
   @Test
   void stallDoesNotMakeLaterPiecesLate() {
-    var queue = new ClockQueue(TITLE, 0, viewer.inventory, new Downlink(8_000_000), 0);
+    var queue = new ClockQueue(TITLE, 0, viewer.inventory, new LinkEstimator(8_000_000), 0);
     for (long nowMs = 0; nowMs <= 20_000; nowMs += 1_000) {
       queue.updateJobs(0, 1, nowMs);
     }

@@ -50,8 +50,8 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
           BaselineViewer.class,
           """
           logic.context logic.title logic.changedTitleIds logic.listing logic.stickyPeers
-          logic.fetcher.monitor.latency logic.fetcher.queue.jobs logic.fetcher.downlink
-          logic.fetcher.silenceMonitor logic.selector.searches logic.selector.avoidedIds
+          logic.fetcher.link logic.fetcher.queue.jobs logic.fetcher.runner.history
+          logic.fetcher.runner.suspects logic.selector.searches logic.selector.avoidedIds
           logic.selector.peers.*.pieces logic.paths.entries.*.connector logic.paths.failedIds
           logic.paths.classifier logic.paths.punches logic.paths.table
           """);

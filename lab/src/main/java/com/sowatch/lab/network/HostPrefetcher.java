@@ -30,8 +30,8 @@ public final class HostPrefetcher {
       defineViewerGraph(
           AgentLogic.class,
           """
-          logic.agent.fetcher.monitor.latency logic.agent.fetcher.queue.jobs
-          logic.agent.fetcher.downlink logic.agent.fetcher.silenceMonitor
+          logic.agent.fetcher.link logic.agent.fetcher.queue.jobs
+          logic.agent.fetcher.runner.suspects.suspects logic.agent.fetcher.runner.history
           logic.agent.paths.connectors.* logic.agent.punches logic.agent.connectivity
           logic.agent.leaseTable.timing logic.agent.leaseTable.leases.*.assignment.ticket.window
           logic.agent.leaseTable.leases.*.schedule.window logic.agent.requester.membership

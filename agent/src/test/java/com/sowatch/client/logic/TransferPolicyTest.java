@@ -13,12 +13,32 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class DeadlineMonitorTest {
+class TransferPolicyTest {
   private static final Title TITLE = new Title(0, 2_000_000, 2_000_000, 4_000);
   private static final int INITIAL_WINDOW_BYTES = 14_480;
 
-  private final DeadlineMonitor monitor =
-      new DeadlineMonitor(new Downlink(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND));
+  private static final Source LISTED_SERVER =
+      new Source() {
+        @Override
+        public long getSourceId() {
+          return 1;
+        }
+
+        @Override
+        public Endpoint getEndpoint() {
+          return Endpoint.fromIpv4(1, 1);
+        }
+
+        @Override
+        public boolean isServer() {
+          return true;
+        }
+      };
+
+  private final LinkEstimator link = new LinkEstimator(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
+  private final TransferPolicy policy =
+      new TransferPolicy(link, new TransferHistory(), new ComparisonBudget());
+  private final JobQueue queue = new ClockQueue(TITLE, 0, new PieceInventory(1), link, 0);
 
   private record Verdict(FailureKind failure, long timeMs) {}
 
@@ -37,12 +57,9 @@ class DeadlineMonitorTest {
 
   @Test
   void pauseOfTheViewerIsNoDelayOfItsSources() {
-    var jobs = List.of(new PieceJob(0, 0, 0), new PieceJob(1, 0, 0));
-    Transfer transfer = createTransfer();
-    jobs.forEach(job -> monitor.onTransferStarted(job, transfer, 0));
-    for (PieceJob job : jobs) {
-      monitor.checkTransfer(job, transfer, 0, 20_000);
-      monitor.onTransferFinished(job, transfer, 20_000);
+    for (Attempt attempt : List.of(beginAttempt(createJob(), 0), beginAttempt(createJob(), 0))) {
+      attempt.sampleRate(link, 20_000);
+      link.recordCompletion(attempt, false, 20_000);
     }
 
     assertThat(findVerdict(_ -> 0).timeMs()).isLessThan(2_000);
@@ -51,10 +68,8 @@ class DeadlineMonitorTest {
   @Test
   void pausesOfNearServersLeaveTheTimeoutWithinTheDeadline() {
     for (int piece = 0; piece < 2; piece++) {
-      var job = new PieceJob(piece, 0, 0);
-      Transfer searchWinner = createTransfer();
-      monitor.onTransferStarted(job, searchWinner, 13_000);
-      monitor.onTransferFinished(job, searchWinner, 13_100);
+      // The winner of a search, whose request was sent at time 0.
+      link.recordCompletion(beginAttempt(createJob(), 13_000), false, 13_100);
     }
 
     assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 3_100));
@@ -68,7 +83,7 @@ class DeadlineMonitorTest {
   @ParameterizedTest
   @ValueSource(ints = {350, 500, 800})
   void keepsHealthySourceOfViewerWithLongRoundTrip(int roundTripMs) {
-    monitor.latency.recordTrackerRoundTrip(roundTripMs);
+    link.recordTrackerRoundTrip(roundTripMs);
 
     assertThat(findVerdict(timeMs -> countTcpBytes(roundTripMs, 5_000, timeMs))).isNull();
   }
@@ -76,7 +91,7 @@ class DeadlineMonitorTest {
   /** The bytes are those of a Linux server with BBR, whose rate does not double in each check. */
   @Test
   void keepsPacedSlowStartOnALongPath() {
-    monitor.latency.recordTrackerRoundTrip(414);
+    link.recordTrackerRoundTrip(414);
     int[] bytesByRoundTrip = {0, 0, 0, 28_000, 60_000, 100_000, 220_000, 500_000, 1_100_000};
 
     assertThat(
@@ -94,7 +109,7 @@ class DeadlineMonitorTest {
 
   @Test
   void replacesDistantSourceThatIsBelowTheSlotRateAndWillBeLate() {
-    monitor.latency.recordTrackerRoundTrip(460);
+    link.recordTrackerRoundTrip(460);
 
     assertThat(findVerdict(timeMs -> 625 * Math.max(0, timeMs - 920)))
         .isEqualTo(new Verdict(FailureKind.SLOW, 1_870));
@@ -103,16 +118,16 @@ class DeadlineMonitorTest {
 
   @Test
   void pausedSourceDelaysLaterVerdictsOnlyALittle() {
-    monitor.latency.recordFirstByteDelay(2_800, true);
+    link.recordFirstByteDelay(2_800, true);
 
     assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 1_300));
   }
 
   @Test
   void nearPeersDoNotShortenTheTimeoutOfDistantServers() {
-    monitor.latency.recordFirstByteDelay(950, true);
+    link.recordFirstByteDelay(950, true);
     for (int count = 0; count < 100; count++) {
-      monitor.latency.recordFirstByteDelay(250, false);
+      link.recordFirstByteDelay(250, false);
     }
 
     assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 1_250));
@@ -120,18 +135,28 @@ class DeadlineMonitorTest {
 
   @Test
   void rescueWaitsLongerForAServerUntilOneHasBeenMeasured() {
-    var job = new PieceJob(0, 0, 0);
-    monitor.onTransferStarted(job, createTransfer(), 1_000);
-    assertThat(job.connectDeadlineMs).isEqualTo(1_960);
+    assertThat(beginAttempt(createJob(), 1_000).getFirstByteDeadlineMs()).isEqualTo(1_960);
 
-    monitor.latency.recordFirstByteDelay(250, true);
-    monitor.onTransferStarted(job, createTransfer(), 1_000);
-    assertThat(job.connectDeadlineMs).isEqualTo(1_700);
+    link.recordFirstByteDelay(250, true);
+    assertThat(beginAttempt(createJob(), 1_000).getFirstByteDeadlineMs()).isEqualTo(1_700);
+  }
+
+  @Test
+  void newConnectionToAServerGetsThreeRoundTripsOnASlowDownlink() {
+    link.recordSample(new LinkEstimator.Sample(580, 580));
+    link.recordTrackerRoundTrip(120);
+    PieceJob job = createJob();
+    Attempt attempt = beginAttempt(job, new Transfer(TITLE, 0, 0, LISTED_SERVER, null, 0), 0);
+
+    assertThat(policy.decide(queue, job, attempt, 350).action())
+        .isEqualTo(TransferPolicy.Action.CONTINUE);
+    assertThat(policy.decide(queue, job, attempt, 370).reason())
+        .isEqualTo(TransferPolicy.Reason.SILENT);
   }
 
   @Test
   void slowTrackerRepliesDoNotDelayTheVerdict() {
-    List.of(40, 2_000, 2_000, 2_000).forEach(monitor.latency::recordTrackerRoundTrip);
+    List.of(40, 2_000, 2_000, 2_000).forEach(link::recordTrackerRoundTrip);
 
     assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 966));
   }
@@ -154,23 +179,40 @@ class DeadlineMonitorTest {
     return byteCount;
   }
 
-  private static Transfer createTransfer() {
+  private static PieceJob createJob() {
+    return new PieceJob(TITLE, 0, 0, 0);
+  }
+
+  private Attempt beginAttempt(PieceJob job, long nowMs) {
     var server = new DirectServers.DirectSource(new ServerAddress(1, Endpoint.fromIpv4(1, 1)));
-    return new Transfer(TITLE, 0, 0, server, null, 0);
+    return beginAttempt(job, job.createTransfer(server, 0), nowMs);
+  }
+
+  private Attempt beginAttempt(PieceJob job, Transfer transfer, long nowMs) {
+    var attempt =
+        new Attempt(
+            transfer,
+            new LinkEstimator.Mark(nowMs, 0, 0),
+            policy.computeFirstByteDeadlineMs(job, transfer, nowMs),
+            link.isSlow());
+    job.beginAttempt(attempt);
+    return attempt;
   }
 
   /** Returns null if a transfer that starts at time 0 finishes without being replaced. */
   private @Nullable Verdict findVerdict(LongUnaryOperator receivedBytes) {
-    Transfer transfer = createTransfer();
-    var job = new PieceJob(0, 0, 0);
-    monitor.onTransferStarted(job, transfer, 0);
-    while (receivedBytes.applyAsLong(job.checkMs) < TITLE.pieceBytes()) {
-      long nowMs = job.checkMs;
-      FailureKind failure =
-          monitor.checkTransfer(job, transfer, (int) receivedBytes.applyAsLong(nowMs), nowMs);
-      if (failure != null) {
-        return new Verdict(failure, nowMs);
+    PieceJob job = createJob();
+    Attempt attempt = beginAttempt(job, 0);
+    for (long nowMs = 0;
+        receivedBytes.applyAsLong(nowMs) < TITLE.pieceBytes();
+        nowMs = policy.findNextCheckMs(job, attempt, nowMs)) {
+      attempt.recordProgress((int) receivedBytes.applyAsLong(nowMs), false, 0, nowMs);
+      attempt.sampleRate(link, nowMs);
+      TransferPolicy.Decision decision = policy.decide(queue, job, attempt, nowMs);
+      if (decision.action() == TransferPolicy.Action.REPLACE) {
+        return new Verdict(decision.reason().failure, nowMs);
       }
+      attempt.applyDecision(decision);
     }
     return null;
   }
