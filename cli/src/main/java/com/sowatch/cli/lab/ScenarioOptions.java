@@ -46,6 +46,14 @@ final class ScenarioOptions {
   @Nullable Integer trackerCount;
 
   @Option(
+      names = "--protocol-viewer-share",
+      paramLabel = "F",
+      description =
+          "Make this share of the viewers protocol viewers, which load and check the trackers"
+              + " at a lower cost, and whose playback is not scored. Default: 0.")
+  @Nullable Double protocolViewerShare;
+
+  @Option(
       names = "--random-faults",
       description = "Add tracker, source and map faults that are drawn from the seed.")
   boolean hasRandomFaults;
@@ -65,6 +73,9 @@ final class ScenarioOptions {
       Arguments.checkRange("--tracker-count", trackerCount, 1, 1_000);
       scenario = scenario.withTrackerCount(trackerCount);
     }
+    if (protocolViewerShare != null) {
+      scenario = scenario.withProtocolViewerShare(protocolViewerShare);
+    }
     if (hasRandomFaults) {
       scenario = ProcessFaultSchedule.addFaults(scenario, seed);
     }
@@ -75,12 +86,19 @@ final class ScenarioOptions {
   }
 
   RunDescription describeRun(Scenario scenario, String mode, Policy policy, int hostCount) {
+    if (scenario.protocolViewerShare() > 0 && policy != Policy.SOWATCH) {
+      throw new IllegalArgumentException(
+          "policy " + policy.getName() + " has no protocol viewers; expected sowatch");
+    }
     List<String> overrides = new ArrayList<>();
     if (durationSeconds != null) {
       overrides.add("--duration " + durationSeconds);
     }
     if (trackerCount != null) {
       overrides.add("--tracker-count " + trackerCount);
+    }
+    if (protocolViewerShare != null) {
+      overrides.add("--protocol-viewer-share " + protocolViewerShare);
     }
     if (hasRandomFaults) {
       overrides.add("--random-faults");

@@ -44,6 +44,7 @@ final class ScenarioSupport {
     refuseIf(scenario.trackers().packetLimit() != null, "trackers.packet_limit");
     refuseIf(scenario.trackers().cpuLimit() != null, "trackers.cpu_limit");
     refuseIf(scenario.trackers().copyBudgetPercent() > 0, "trackers.copy_budget_percent");
+    refuseIf(scenario.protocolViewerShare() > 0, "protocol viewers");
     refuseIf(viewers.devices() != null, "viewers.devices");
     refuseIf(!viewers.shareCachedTitles(), "viewers.share_cached_titles: false");
     refuseIf(

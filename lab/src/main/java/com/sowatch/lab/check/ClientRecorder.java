@@ -34,6 +34,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
   final PartitionRecorder partition;
   final Measurements measurements;
   final long id;
+  final ClientKind kind;
   int partitionSlot;
 
   private final TrackerTransport network;
@@ -43,9 +44,10 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
   private int auditRequestCount;
   private boolean isClosed;
 
-  ClientRecorder(PartitionRecorder partition, long id, TrackerTransport network) {
+  ClientRecorder(PartitionRecorder partition, long id, ClientKind kind, TrackerTransport network) {
     this.partition = partition;
     this.id = id;
+    this.kind = kind;
     this.network = network;
     measurements = partition.measurements;
   }
@@ -92,6 +94,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
 
   /** Records a reply, and returns what the client's logic is to receive, if anything. */
   public final @Nullable Reply receiveReply(Reply reply, long nowMs) {
+    measurements.add(Metric.TRACKER_MESSAGES, nowMs, 1);
     ShardLink link = getLink(reply.shardId());
     if (reply.sequence() >= Audit.FIRST_SEQUENCE) {
       return link.audit != null && link.audit.requestSequence == reply.sequence()
@@ -127,6 +130,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
    * would normally arrive: a list is judged by when it was issued. Do not record its arrival.
    */
   public final void recordOverdueReply(Reply reply, long nowMs) {
+    measurements.add(Metric.TRACKER_MESSAGES, nowMs, 1);
     onStaleReply(reply, nowMs);
   }
 
@@ -219,7 +223,12 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
   }
 
   final void recordViolation(Promise promise, long nowMs, String description) {
-    String role = this instanceof ServerRecorder ? "server " : "viewer ";
+    String role =
+        switch (kind) {
+          case FULL_VIEWER -> "viewer ";
+          case PROTOCOL_VIEWER -> "protocol viewer ";
+          case SERVER -> "server ";
+        };
     measurements.recordViolation(promise, nowMs, role + id + " " + description);
   }
 
@@ -296,7 +305,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
   }
 
   private void transmit(Endpoint tracker, Exchange exchange, long nowMs) {
-    partition.countExchange(tracker, nowMs);
+    partition.countExchange(kind, exchange.purpose(), tracker, nowMs);
     network.send(tracker, exchange);
   }
 

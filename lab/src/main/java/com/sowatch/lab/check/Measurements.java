@@ -1,6 +1,7 @@
 package com.sowatch.lab.check;
 
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Purpose;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -107,9 +108,22 @@ public final class Measurements {
 
   /** Returns the viewers that are playing at the end of each second. */
   public long[] getViewerCounts() {
-    long[] counts = getSeries(Metric.VIEWER_DELTA).clone();
+    return accumulateSeries(Metric.VIEWER_DELTA);
+  }
+
+  public double getMeanProtocolViewerCount() {
+    return Arrays.stream(accumulateSeries(Metric.PROTOCOL_VIEWER_DELTA)).average().orElseThrow();
+  }
+
+  private long[] accumulateSeries(Metric delta) {
+    long[] counts = getSeries(delta).clone();
     Arrays.parallelPrefix(counts, Long::sum);
     return counts;
+  }
+
+  /** Returns the live series of the exchanges that clients sent, retransmissions included. */
+  public long[] getExchangeSeries(ClientKind kind, Purpose purpose) {
+    return getSeries("exchanges:" + kind + ":" + purpose);
   }
 
   public double getMeanViewerCount() {

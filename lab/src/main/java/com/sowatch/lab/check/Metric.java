@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum Metric {
   /** Viewers that started playing minus viewers that stopped. Warm-up counts in second 0. */
   VIEWER_DELTA,
+  /** The part of {@link #VIEWER_DELTA} of protocol viewers. */
+  PROTOCOL_VIEWER_DELTA,
   /** Pieces due, in the second of their deadline. */
   PIECES,
   LATE_PIECES,
@@ -32,6 +34,8 @@ public enum Metric {
   /** The sum over all transfers of their received kilobytes times their map cost. */
   MAP_COST_KILOBYTES,
   TRANSFERS,
+  /** Protocol viewers' transfers that were computed from their source's rate. */
+  COMPUTED_TRANSFERS,
   REFUSED_TRANSFERS,
   /** Transfers that failed for another reason, or were cancelled. */
   INCOMPLETE_TRANSFERS,
@@ -58,6 +62,8 @@ public enum Metric {
   DEFERRED_LIST_REQUESTS,
   /** Sent by servers, and by viewers that no event brought or restarted; with retransmissions. */
   RESIDENT_EXCHANGES,
+  /** Replies, notices and reflections that reached a running client. */
+  TRACKER_MESSAGES,
   // In cluster mode, datagrams at the generators' sockets, retransmissions included.
   SENT_EXCHANGES,
   ACKNOWLEDGED_EXCHANGES,
@@ -88,6 +94,11 @@ public enum Metric {
   SATURATING_LEASES,
   STARTED_AUDITS,
   AUDITS;
+
+  /** Returns whether the values are changes of a level, so that their sum means nothing. */
+  public boolean isDelta() {
+    return this == VIEWER_DELTA || this == PROTOCOL_VIEWER_DELTA;
+  }
 
   public String getKey() {
     return name().toLowerCase(Locale.ROOT);

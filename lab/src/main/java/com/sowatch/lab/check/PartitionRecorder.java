@@ -1,11 +1,16 @@
 package com.sowatch.lab.check;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.MapMaker;
+import com.google.common.collect.Maps;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reply;
 import com.sowatch.source.TrackerTransport;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +44,8 @@ public final class PartitionRecorder {
   private final List<ClientRecorder> clients = new ArrayList<>();
   private final Map<Endpoint, long[]> trackerSeries = new HashMap<>();
   private final Long2ObjectHashMap<long[]> mapVersionSeries = new Long2ObjectHashMap<>();
+  private final Map<ClientKind, Map<Purpose, long[]>> exchangeSeries =
+      new EnumMap<>(ClientKind.class);
   private long requestedSecondCount;
   private long checkedSecondCount;
   private long secondEndMs = 1_000;
@@ -57,6 +64,14 @@ public final class PartitionRecorder {
     answers = new AnswerChecker(measurements);
     checkMeasurements = new Measurements(settings);
     checker = new SourceChecker(checkMeasurements);
+    for (ClientKind kind : ClientKind.values()) {
+      exchangeSeries.put(
+          kind,
+          new EnumMap<>(
+              Maps.toMap(
+                  List.of(Purpose.values()),
+                  purpose -> measurements.getExchangeSeries(kind, purpose))));
+    }
   }
 
   /**
@@ -67,7 +82,18 @@ public final class PartitionRecorder {
    */
   public ViewerRecorder addViewer(
       long peerId, int slotCount, boolean isGated, TrackerTransport network, long nowMs) {
-    return addClient(new ViewerRecorder(this, peerId, isGated, network), slotCount, nowMs);
+    return addViewer(peerId, ClientKind.FULL_VIEWER, slotCount, isGated, network, nowMs);
+  }
+
+  /** Starts recording a viewer of either kind. */
+  public ViewerRecorder addViewer(
+      long peerId,
+      ClientKind kind,
+      int slotCount,
+      boolean isGated,
+      TrackerTransport network,
+      long nowMs) {
+    return addClient(new ViewerRecorder(this, peerId, kind, isGated, network), slotCount, nowMs);
   }
 
   /** Starts recording a server that holds no title yet. */
@@ -150,7 +176,9 @@ public final class PartitionRecorder {
     }
   }
 
-  void countExchange(Endpoint tracker, long nowMs) {
+  void countExchange(ClientKind kind, Purpose purpose, Endpoint tracker, long nowMs) {
+    measurements.add(
+        requireNonNull(requireNonNull(exchangeSeries.get(kind)).get(purpose)), nowMs, 1);
     long[] counts = trackerSeries.get(tracker);
     if (counts == null) {
       counts = measurements.getSeries(Measurements.TRACKER_PREFIX + tracker);

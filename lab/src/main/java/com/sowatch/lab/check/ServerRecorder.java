@@ -13,7 +13,7 @@ public final class ServerRecorder extends ClientRecorder {
   private List<ViewerPartition> partitions = List.of();
 
   ServerRecorder(PartitionRecorder partition, long id, TrackerTransport network) {
-    super(partition, id, network);
+    super(partition, id, ClientKind.SERVER, network);
   }
 
   /** Sets the titles that the server holds. The caller must not modify the set afterwards. */

@@ -15,7 +15,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Records a viewer: its playback, its transfers, its cache and its lists. */
+/**
+ * Records a viewer: its playback, its transfers, its cache and its lists. Of a protocol viewer, it
+ * records only the last two, which datagrams show.
+ */
 public final class ViewerRecorder extends ClientRecorder {
   /** A transfer below this share of both the bitrate and the downlink counts as partly idle. */
   private static final double MIN_DELIVERY_RATE_SHARE = 0.05;
@@ -27,6 +30,7 @@ public final class ViewerRecorder extends ClientRecorder {
   private final VerifiedPieces cache = new VerifiedPieces();
 
   private @Nullable PlaybackScorer playback;
+  private boolean isPlaying;
   private long connectedSinceMs;
   private double clockRate = 1;
   private double minDownlinkBytesPerMs = Double.POSITIVE_INFINITY;
@@ -36,8 +40,13 @@ public final class ViewerRecorder extends ClientRecorder {
 
   private Reachability trueReachability = Reachability.OPEN;
 
-  ViewerRecorder(PartitionRecorder partition, long id, boolean isGated, TrackerTransport network) {
-    super(partition, id, network);
+  ViewerRecorder(
+      PartitionRecorder partition,
+      long id,
+      ClientKind kind,
+      boolean isGated,
+      TrackerTransport network) {
+    super(partition, id, kind, network);
     this.isGated = isGated;
   }
 
@@ -70,23 +79,27 @@ public final class ViewerRecorder extends ClientRecorder {
 
   /** The viewer joins a title or seeks: the turn of {@code piece} is now. */
   public void onPlay(Title title, int piece, long nowMs) {
-    if (playback == null) {
-      countViewer(1, nowMs);
-    } else {
+    setPlaying(true, nowMs);
+    if (playback != null) {
       playback.finish(nowMs, false);
     }
-    playback = new PlaybackScorer(this, title, piece, clockRate, nowMs);
+    if (kind == ClientKind.FULL_VIEWER) {
+      playback = new PlaybackScorer(this, title, piece, clockRate, nowMs);
+    }
   }
 
   public void onStop(long nowMs) {
     if (playback != null) {
       playback.finish(nowMs, nowMs >= partition.settings.scoreEndMs());
       playback = null;
-      countViewer(-1, nowMs);
+    }
+    if (isPlaying) {
+      setPlaying(false, nowMs);
       lists.abandonRequest();
     }
   }
 
+  /** Call for a full viewer only. */
   public void onTransferStarted(Transfer transfer, long nowMs) {
     Source source = transfer.getSource();
     if (transfer.getTicket() != null) {
@@ -102,7 +115,8 @@ public final class ViewerRecorder extends ClientRecorder {
   }
 
   /**
-   * A transfer finished, failed or was cancelled. Call before the viewer's logic hears of it.
+   * A transfer finished, failed or was cancelled. Call for a full viewer only, before its logic
+   * hears of it.
    *
    * @param isCorrupt whether the received bytes really differ from the published ones
    * @param failure null if it finished or was cancelled
@@ -164,6 +178,10 @@ public final class ViewerRecorder extends ClientRecorder {
 
   /** The viewer accepted the piece that {@code transfer} completed. */
   public void onPieceAccepted(Transfer transfer, long nowMs) {
+    if (kind == ClientKind.PROTOCOL_VIEWER) {
+      addCachedPieces(transfer.getTitle().id(), transfer.getPiece(), transfer.getPiece() + 1);
+      return;
+    }
     PlaybackScorer.Fetch fetch = playback == null ? null : playback.findFetch(transfer);
     if (fetch == null || !fetch.completedTransfers.contains(transfer)) {
       recordHashViolation(transfer, "accepts it before its last byte", nowMs);
@@ -182,7 +200,7 @@ public final class ViewerRecorder extends ClientRecorder {
   }
 
   public void onPieceCopied(Transfer transfer, long nowMs) {
-    if (transfer != soundCopy) {
+    if (kind == ClientKind.FULL_VIEWER && transfer != soundCopy) {
       recordHashViolation(transfer, "accepts an incomplete or corrupt copy", nowMs);
       return;
     }
@@ -306,9 +324,13 @@ public final class ViewerRecorder extends ClientRecorder {
         : Stream.concat(transfers.stream(), Stream.of(transfer)).toList();
   }
 
-  private void countViewer(int delta, long nowMs) {
+  private void setPlaying(boolean newIsPlaying, long nowMs) {
+    int delta = Boolean.compare(newIsPlaying, isPlaying);
+    isPlaying = newIsPlaying;
+    long timeMs = Math.max(nowMs, partition.settings.scoreStartMs());
+    measurements.add(Metric.VIEWER_DELTA, timeMs, delta);
     measurements.add(
-        Metric.VIEWER_DELTA, Math.max(nowMs, partition.settings.scoreStartMs()), delta);
+        Metric.PROTOCOL_VIEWER_DELTA, timeMs, kind == ClientKind.PROTOCOL_VIEWER ? delta : 0);
   }
 
   private void recordHashViolation(Transfer transfer, String description, long nowMs) {

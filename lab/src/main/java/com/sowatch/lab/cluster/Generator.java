@@ -10,6 +10,7 @@ import com.sowatch.lab.network.DatagramModel;
 import com.sowatch.lab.network.HostGroup;
 import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.network.HostRuntime;
+import com.sowatch.lab.network.SourceRates;
 import com.sowatch.lab.network.TransferMessage;
 import com.sowatch.lab.network.ViewerLogic;
 import com.sowatch.lab.workload.World;
@@ -160,6 +161,11 @@ final class Generator implements HostRuntime, AutoCloseable {
   @Override
   public JoinRates getJoinRates() {
     return state.joinRates.get();
+  }
+
+  @Override
+  public SourceRates getSourceRates() {
+    return port.getSourceRates();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.lab.network.SourceRates;
 import com.sowatch.lab.network.TransferMessage;
 import com.sowatch.lab.workload.PeerIds;
 import io.netty.buffer.ByteBuf;
@@ -36,6 +37,10 @@ final class TransferRouter {
       return hostCount * inboxes.size();
     }
 
+    SourceRates getSourceRates() {
+      return sourceRates;
+    }
+
     void sendMessage(int groupIndex, TransferMessage message) {
       queueMessage(groupIndex, message);
     }
@@ -52,12 +57,14 @@ final class TransferRouter {
   private final ManyToOneConcurrentArrayQueue<TransferMessage> outbox =
       new ManyToOneConcurrentArrayQueue<>(QUEUE_CAPACITY);
   private final HostGrid grid;
+  private final SourceRates sourceRates;
 
   TransferRouter(int hostIndex, int hostCount, int threadCount, RunState state) {
     this.hostIndex = hostIndex;
     this.hostCount = hostCount;
     this.state = state;
     grid = new HostGrid(hostCount);
+    sourceRates = new SourceRates(threadCount);
     inboxes =
         Stream.generate(() -> new ManyToOneConcurrentArrayQueue<TransferMessage>(QUEUE_CAPACITY))
             .limit(threadCount)

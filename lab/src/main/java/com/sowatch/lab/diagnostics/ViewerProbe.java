@@ -15,6 +15,7 @@ public final class ViewerProbe {
   private final Diagnostics diagnostics;
   private final int location;
   private final int ispCohort;
+  private boolean isDisabled;
   private int titleCohort;
   private int startPiece;
   private int lastFetchedPiece = -1;
@@ -28,6 +29,13 @@ public final class ViewerProbe {
     this.diagnostics = diagnostics;
     this.location = location;
     ispCohort = diagnostics.cohorts.findIspCohort(diagnostics.world.geography().getIsp(location));
+  }
+
+  /** Returns a probe that counts nothing. */
+  public static ViewerProbe createDisabled(Diagnostics diagnostics) {
+    var probe = new ViewerProbe(diagnostics, 0);
+    probe.isDisabled = true;
+    return probe;
   }
 
   public void onPlay(int titleId, int piece) {
@@ -128,6 +136,9 @@ public final class ViewerProbe {
   }
 
   private void add(Counter counter, int label, long amount, long nowMs) {
+    if (isDisabled) {
+      return;
+    }
     diagnostics.add(titleCohort, counter, label, amount, nowMs);
     if (ispCohort != Cohorts.NONE) {
       diagnostics.add(ispCohort, counter, label, amount, nowMs);

@@ -2,6 +2,7 @@ package com.sowatch.lab.network;
 
 import com.sowatch.client.logic.Source;
 import com.sowatch.client.logic.Transfer;
+import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.diagnostics.Outcome;
 import com.sowatch.lab.workload.Geography;
 import com.sowatch.lab.workload.PeerIds;
@@ -56,7 +57,15 @@ final class Downlink {
     var download = new Download(viewer, transfer, group.takeTransferId(), proximity, arrivalMs);
     downloads.add(download);
     download.maxBytesPerMs = computeLevel();
-    if (isReachable && group.peerNetwork.isConnected(viewer, source)) {
+    if (viewer.isProtocolViewer && transfer.getTicket() != null) {
+      download.sourceBytesPerMs = group.sourceRates.getBytesPerMs(download.sourceId);
+    }
+    if (!isReachable || !group.peerNetwork.isConnected(viewer, source)) {
+      download.outcome = Outcome.UNREACHABLE;
+    } else if (download.sourceBytesPerMs > 0) {
+      group.recorder.getMeasurements().add(Metric.COMPUTED_TRANSFERS, nowMs, 1);
+      download.computeProgress(arrivalMs + roundTripMs / 2);
+    } else {
       group.sendTransferMessage(
           new TransferMessage.Request(
               download.sourceId,
@@ -69,8 +78,6 @@ final class Downlink {
               transfer.getLength(),
               download.maxBytesPerMs,
               transfer.getTicket()));
-    } else {
-      download.outcome = Outcome.UNREACHABLE;
     }
     allocateRates(nowMs);
   }
@@ -125,12 +132,13 @@ final class Downlink {
   private void sendLimit(Download download, double maxBytesPerMs, long nowMs) {
     download.maxBytesPerMs = maxBytesPerMs;
     int oneWayMs = viewer.group.world.geography().getRoundTripMs(download.proximity) / 2;
-    viewer.group.sendTransferMessage(
-        new TransferMessage.Limit(
-            download.sourceId,
-            Math.max(nowMs + oneWayMs, download.requestArrivalMs),
-            download.transferId,
-            viewer.peerId,
-            maxBytesPerMs));
+    long arrivalMs = Math.max(nowMs + oneWayMs, download.requestArrivalMs);
+    if (download.sourceBytesPerMs == 0) {
+      viewer.group.sendTransferMessage(
+          new TransferMessage.Limit(
+              download.sourceId, arrivalMs, download.transferId, viewer.peerId, maxBytesPerMs));
+    } else if (download.outcome == Outcome.SOUND && maxBytesPerMs > 0) {
+      download.computeProgress(Math.max(nowMs, download.requestArrivalMs + oneWayMs));
+    }
   }
 }

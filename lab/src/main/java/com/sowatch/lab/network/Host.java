@@ -8,6 +8,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Timing;
 import com.sowatch.source.TrackerTransport;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   private @Nullable Router router;
   private final @Nullable HttpsFallback httpsFallback;
   private int addressIndex;
+  private long rateSuspensionEndMs;
   private final HostClock clock;
 
   Host(HostGroup group, long peerId, int port, int slotCount) {
@@ -61,6 +63,31 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   abstract Outcome decideOutcome(TransferMessage.Request request, long nowMs);
 
   abstract double getUplinkMbit(long nowMs);
+
+  /** Returns the rate for {@link SourceRates}, or 0 if the host's uploads may fail or vary. */
+  abstract double computeSourceMbit();
+
+  /** Call when {@link #computeSourceMbit} may have changed, and after the host's end. */
+  final void updateSourceRate(long nowMs) {
+    Host current = group.hosts.findHost(peerId);
+    if (group.world.scenario().protocolViewerShare() > 0 && (current == this || current == null)) {
+      boolean hasRate = current == this && nowMs >= rateSuspensionEndMs;
+      int bytesPerMs = hasRate ? (int) FairShare.toBytesPerMs(computeSourceMbit()) : 0;
+      if (bytesPerMs != group.sourceRates.getBytesPerMs(peerId)) {
+        group.publishSourceRate(peerId, bytesPerMs);
+      }
+    }
+  }
+
+  /** Withdraws the rate while leases from before {@code faultEndMs} can fail at this source. */
+  final void suspendSourceRate(long faultEndMs) {
+    long endMs = faultEndMs + Timing.LEASE_MS;
+    if (group.world.scenario().protocolViewerShare() > 0 && endMs > rateSuspensionEndMs) {
+      rateSuspensionEndMs = endMs;
+      updateSourceRate(group.getNowMs());
+      group.wheel.schedule(endMs, this::updateSourceRate);
+    }
+  }
 
   final double getUplinkBytesPerMs(long nowMs) {
     return nowMs < pauseEndMs ? 0 : FairShare.toBytesPerMs(getUplinkMbit(nowMs));
@@ -131,6 +158,7 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   void pause(long endMs, long nowMs) {
     pauseEndMs = Math.max(pauseEndMs, endMs);
     setAlarm(group.wheel, pauseEndMs);
+    suspendSourceRate(endMs);
     uplink.onAlarm(nowMs);
     group.wheel.schedule(pauseEndMs, uplink::onAlarm);
   }
@@ -185,6 +213,7 @@ abstract sealed class Host extends Alarm implements TrackerTransport
     Endpoint address = group.world.geography().getEndpoint(peerId, addressIndex);
     identity = connectAddress(address.withPort(getPort()));
     uplink.interruptUploads(Outcome.DEPARTED, nowMs);
+    suspendSourceRate(nowMs);
   }
 
   /** Takes an exchange from the host's logic. */

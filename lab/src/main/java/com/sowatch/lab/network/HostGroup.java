@@ -7,6 +7,7 @@ import com.sowatch.lab.diagnostics.DemandLog;
 import com.sowatch.lab.diagnostics.Diagnostics;
 import com.sowatch.lab.diagnostics.Outcome;
 import com.sowatch.lab.diagnostics.SupplySnapshot;
+import com.sowatch.lab.diagnostics.ViewerProbe;
 import com.sowatch.lab.workload.Geography;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.Session;
@@ -75,10 +76,15 @@ public final class HostGroup {
   final PartitionRecorder recorder;
   final ViewerLogic.Factory logicFactory;
   final Diagnostics diagnostics;
+
+  /** Shared by the protocol viewers, which the diagnostics leave out. */
+  final ViewerProbe unusedProbe;
+
   final TimerWheel wheel = new TimerWheel(HostPrefetcher::prefetchTasks);
   final HostTable hosts;
   final PeerNetwork peerNetwork;
   final DevicePool devices;
+  final SourceRates sourceRates;
   final List<ViewerHost> viewers = new ArrayList<>();
 
   /**
@@ -107,10 +113,12 @@ public final class HostGroup {
     this.runtime = runtime;
     this.recorder = recorder;
     this.logicFactory = logicFactory;
+    sourceRates = runtime.getSourceRates();
     hosts = new HostTable(groupCount);
     peerNetwork = new PeerNetwork(this);
     devices = new DevicePool(world, logicFactory.getCacheHistory(world), index, groupCount);
     diagnostics = new Diagnostics(world);
+    unusedProbe = ViewerProbe.createDisabled(diagnostics);
     random = world.seeds().createRandom("hosts", index);
     replayer = new DatagramReplayer(this);
     ServerMachine.scheduleMachines(this);
@@ -285,7 +293,7 @@ public final class HostGroup {
       viewer.isResident = plan.kind() == ViewerPlan.Kind.FIRST_START;
       viewer.listIndex = viewers.size();
       viewers.add(viewer);
-      addHost(viewer);
+      addHost(viewer, plan.isRestart());
       devices.onViewerStarted(viewer);
       restartPresence(viewer);
       viewer.followSession(nowMs);
@@ -307,12 +315,18 @@ public final class HostGroup {
     return delayMs;
   }
 
-  void addHost(Host host) {
+  void addHost(Host host, boolean isRestart) {
     hosts.addHost(host);
+    if (isRestart) {
+      host.suspendSourceRate(getNowMs());
+    } else {
+      host.updateSourceRate(getNowMs());
+    }
   }
 
   void removeHost(Host host) {
     hosts.removeHost(host);
+    host.updateSourceRate(getNowMs());
     if (host instanceof ViewerHost viewer) {
       endPresence(viewer);
       devices.onViewerEnded(viewer, getNowMs());
@@ -342,6 +356,20 @@ public final class HostGroup {
     runtime.sendTransferMessage(PeerIds.findHostGroup(message.recipientId(), groupCount), message);
   }
 
+  /** Sets the source's rate in every table. One group receives it for each, so order is kept. */
+  void publishSourceRate(long sourceId, int bytesPerMs) {
+    sourceRates.putBytesPerMs(sourceId, bytesPerMs);
+    for (int other = index % sourceRates.groupCount;
+        other < groupCount;
+        other += sourceRates.groupCount) {
+      if (other != index) {
+        long recipientId = PeerIds.createId(groupCount + other, false, 0);
+        sendTransferMessage(
+            new TransferMessage.SourceRate(recipientId, getNowMs(), sourceId, bytesPerMs));
+      }
+    }
+  }
+
   void rejectRequest(TransferMessage.Request request, Outcome outcome, long nowMs) {
     sendProgress(
         request.recipientId(), request.viewerId(), request.transferId(), outcome, 0, 0, nowMs);
@@ -366,7 +394,9 @@ public final class HostGroup {
 
   private void applyTransferMessage(TransferMessage message, long nowMs) {
     Host host = hosts.findHost(message.recipientId());
-    if (host != null && nowMs < host.pauseEndMs) {
+    if (message instanceof TransferMessage.SourceRate rate) {
+      sourceRates.putBytesPerMs(rate.sourceId(), rate.bytesPerMs());
+    } else if (host != null && nowMs < host.pauseEndMs) {
       wheel.schedule(host.pauseEndMs, timeMs -> applyTransferMessage(message, timeMs));
     } else if (message instanceof TransferMessage.Request request) {
       if (host == null) {

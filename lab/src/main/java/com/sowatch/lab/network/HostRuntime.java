@@ -16,6 +16,11 @@ public interface HostRuntime {
     return JoinRates.OPEN;
   }
 
+  /** Called once. Groups on several threads may share the table, if they need no determinism. */
+  default SourceRates getSourceRates() {
+    return new SourceRates(1);
+  }
+
   /** Sends an exchange. The runtime applies the delay and the faults of datagrams. */
   void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs);
 

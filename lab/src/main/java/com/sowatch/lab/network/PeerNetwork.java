@@ -10,6 +10,11 @@ import com.sowatch.lab.workload.Routers;
 import com.sowatch.lab.workload.ViewerProfile.Behaviour;
 import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Reflection;
+import com.sowatch.protocol.RendezvousNotice;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TitleStatePage;
+import com.sowatch.protocol.TrackerMessage;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -112,6 +117,26 @@ final class PeerNetwork {
         }
       }
     }
+  }
+
+  /** Puts modelled endpoints where a real tracker has named the socket that hosts share. */
+  TrackerMessage replaceSharedSocket(TrackerMessage message, Endpoint mapping) {
+    return switch (message) {
+      case Reflection reflection ->
+          new Reflection(
+              reflection.probeId(),
+              mapping,
+              reflection.isUnsolicited(),
+              reflection.alternatePort());
+      case RendezvousNotice notice ->
+          new RendezvousNotice(
+              notice.sourceIncarnation(),
+              notice.leaseId(),
+              notice.viewerId(),
+              notice.issuedMs(),
+              geography.getEndpoint(notice.viewerId()).withPort(notice.viewerEndpoint().port()));
+      case Reply _, TitleStatePage _ -> message;
+    };
   }
 
   private static boolean isAdmitted(ViewerHost host, Packet packet, long nowMs) {

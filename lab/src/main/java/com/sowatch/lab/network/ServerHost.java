@@ -53,12 +53,16 @@ final class ServerHost extends Host {
       }
     }
     if (!newTitleIds.equals(titleIds)) {
+      if (!titleIds.isEmpty()) {
+        suspendSourceRate(nowMs);
+      }
       titleIds = newTitleIds;
       recorder.setTitles(titleIds, nowMs);
       if (agent != null) {
         agent.setTitles(titleIds, getLocalTime(nowMs));
       }
     }
+    updateSourceRate(nowMs);
     poll(nowMs);
   }
 
@@ -85,6 +89,12 @@ final class ServerHost extends Host {
   @Override
   double getUplinkMbit(long nowMs) {
     return uplinkMbit;
+  }
+
+  /** The uplink of a server is taken to be so large that the viewer's downlink sets the rate. */
+  @Override
+  double computeSourceMbit() {
+    return slotCount == 0 ? 0 : uplinkMbit;
   }
 
   @Override

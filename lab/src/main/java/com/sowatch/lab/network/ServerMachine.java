@@ -104,10 +104,13 @@ final class ServerMachine {
     }
     if (host == null) {
       host = new ServerHost(group, serverId, slotCount, nowMs);
-      group.addHost(host);
+      group.addHost(host, outageEndMs > 0);
     }
     host.trackerPartitionEndMs = partitionEndMs;
     host.getRecorder().setPartitions(ispPartitions);
+    for (ViewerPartition partition : ispPartitions) {
+      host.suspendSourceRate(partition.endMs());
+    }
     int addressIndex = group.world.servers().countAddressChanges(cluster.index(), nowMs);
     if (addressIndex != host.getAddressIndex()) {
       host.changeAddress(addressIndex, nowMs);

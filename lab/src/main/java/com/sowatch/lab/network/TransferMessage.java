@@ -52,6 +52,15 @@ public sealed interface TransferMessage {
       double bytesPerMs)
       implements TransferMessage {}
 
+  /** A change of {@link SourceRates}, for the table of the recipient's group. */
+  record SourceRate(long recipientId, long arrivalMs, long sourceId, int bytesPerMs)
+      implements TransferMessage {
+    @Override
+    public int transferId() {
+      return 0;
+    }
+  }
+
   /**
    * A packet between peers that have no path yet, which their routers may drop.
    *

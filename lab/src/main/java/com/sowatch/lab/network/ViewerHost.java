@@ -6,6 +6,7 @@ import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.client.logic.ViewerEnvironment;
 import com.sowatch.client.logic.ViewerSettings;
+import com.sowatch.lab.check.ClientKind;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.ViewerRecorder;
 import com.sowatch.lab.diagnostics.DemandLog;
@@ -28,12 +29,10 @@ import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.RangeSet;
-import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Title;
-import com.sowatch.protocol.TitleStatePage;
 import com.sowatch.protocol.TrackerMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +52,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   final ViewerLogic logic;
   final PieceInventory inventory;
   final ViewerProbe probe;
+  final boolean isProtocolViewer;
   ViewerProfile profile;
   Session session;
   long mapVersion;
@@ -77,10 +77,15 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     mapVersion = plan.mapVersion();
     leavesIfShed = plan.kind() == ViewerPlan.Kind.JOIN_STORM;
     downlink = new Downlink(this, profile.downlinkMbit());
-    probe = new ViewerProbe(group.diagnostics, profile.location());
+    isProtocolViewer = group.world.isProtocolViewer(peerId);
+    probe =
+        isProtocolViewer
+            ? group.unusedProbe
+            : new ViewerProbe(group.diagnostics, profile.location());
+    ClientKind kind = isProtocolViewer ? ClientKind.PROTOCOL_VIEWER : ClientKind.FULL_VIEWER;
     recorder =
         group.recorder.addViewer(
-            peerId, profile.slotCount(), !leavesIfShed, this::transmitExchange, nowMs);
+            peerId, kind, profile.slotCount(), !leavesIfShed, this::transmitExchange, nowMs);
     recorder.setRouterKind(routerKind);
     recorder.setClockRate(getClockRate());
     recorder.recordDownlinkRate(profile.downlinkMbit());
@@ -209,6 +214,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     recorder.recordDownlinkRate(profile.downlinkMbit());
     inventory.setCapacity(profile.cachePieceCount());
     reportSlotRate();
+    updateSourceRate(nowMs);
     if (haveSlotsChanged) {
       recorder.onSlotCountChanged(profile.slotCount(), nowMs);
       logic.setSlotCount(profile.slotCount(), getLocalTime(nowMs));
@@ -220,7 +226,10 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   void startPartition(Counterpart counterpart, long endMs, long nowMs) {
     switch (counterpart) {
       case TRACKERS -> trackerPartitionEndMs = Math.max(trackerPartitionEndMs, endMs);
-      case PEERS -> peerPartitionEndMs = Math.max(peerPartitionEndMs, endMs);
+      case PEERS -> {
+        peerPartitionEndMs = Math.max(peerPartitionEndMs, endMs);
+        suspendSourceRate(endMs);
+      }
       case SERVERS -> {
         serverPartitionEndMs = Math.max(serverPartitionEndMs, endMs);
         recorder.setIsolated(true, nowMs);
@@ -280,11 +289,13 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     if (nowMs < trackerPartitionEndMs || !admitInbound(origin, mapping, nowMs)) {
       return;
     }
+    group.recorder.getMeasurements().add(Metric.TRACKER_MESSAGES, nowMs, 1);
     if (message instanceof RendezvousNotice) {
       group.recorder.getMeasurements().add(Metric.NOTICES, nowMs, 1);
     }
     logic.onTrackerMessage(
-        target == null ? replaceSharedSocket(message, mapping) : message, getLocalTime(nowMs));
+        target == null ? group.peerNetwork.replaceSharedSocket(message, mapping) : message,
+        getLocalTime(nowMs));
     poll(nowMs);
   }
 
@@ -353,7 +364,17 @@ final class ViewerHost extends Host implements ViewerEnvironment {
 
   @Override
   double getUplinkMbit(long nowMs) {
-    return profile.getUplinkMbit(peerId, nowMs);
+    // Computed transfers never reach the uplink, so their mean load is taken off it.
+    double computedShare =
+        computeSourceMbit() > 0 ? group.world.scenario().protocolViewerShare() : 0;
+    return profile.getUplinkMbit(peerId, nowMs) * profile.estimateFreeUplinkShare(computedShare);
+  }
+
+  @Override
+  double computeSourceMbit() {
+    return profile.behaviour() == Behaviour.NORMAL && profile.slotCount() > 0
+        ? profile.uplinkMbit() * profile.estimateFreeUplinkShare(1)
+        : 0;
   }
 
   @Override
@@ -426,7 +447,9 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   @Override
   public void startTransfer(Transfer transfer) {
     long nowMs = group.getNowMs();
-    recorder.onTransferStarted(transfer, nowMs);
+    if (!isProtocolViewer) {
+      recorder.onTransferStarted(transfer, nowMs);
+    }
     long partitionEndMs =
         transfer.getSource().isServer() ? serverPartitionEndMs : peerPartitionEndMs;
     downlink.startDownload(transfer, nowMs >= partitionEndMs, nowMs);
@@ -502,30 +525,6 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     recorder.onPieceEvicted(evictedTitleId, piece, group.getNowMs());
   }
 
-  /** Puts modelled endpoints where a real tracker has named the socket that hosts share. */
-  private TrackerMessage replaceSharedSocket(TrackerMessage message, Endpoint mapping) {
-    return switch (message) {
-      case Reflection reflection ->
-          new Reflection(
-              reflection.probeId(),
-              mapping,
-              reflection.isUnsolicited(),
-              reflection.alternatePort());
-      case RendezvousNotice notice ->
-          new RendezvousNotice(
-              notice.sourceIncarnation(),
-              notice.leaseId(),
-              notice.viewerId(),
-              notice.issuedMs(),
-              group
-                  .world
-                  .geography()
-                  .getEndpoint(notice.viewerId())
-                  .withPort(notice.viewerEndpoint().port()));
-      case Reply _, TitleStatePage _ -> message;
-    };
-  }
-
   private void applyDescriptor(long nowMs) {
     // A storm's viewer exists only if its descriptor had no delay.
     int delayMs = isJoined || leavesIfShed ? 0 : group.drawJoinDelayMs(titleId, nowMs);
@@ -549,7 +548,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   }
 
   private void endDownload(Download download, @Nullable FailureKind failure, long nowMs) {
-    if (downlink.endDownload(download, nowMs)) {
+    if (downlink.endDownload(download, nowMs) && !isProtocolViewer) {
       int byteCount = download.getReceivedBytes(nowMs);
       boolean isCrossIsp = download.proximity == Geography.Proximity.OTHER_ISP;
       float mapCost =

@@ -13,6 +13,8 @@ record Figure(String label, String pointer, DoubleFunction<String> formatter) {
   static final List<Figure> ALL =
       List.of(
           new Figure("Mean viewers", "/viewer_count", Figure::formatCount),
+          new Figure(
+              "Protocol viewers among them", "/clients/protocol_viewer/count", Figure::formatCount),
           new Figure("Pieces due", "/piece_count", Figure::formatCount),
           new Figure("Late pieces", "/late_share", Figure::formatShare),
           new Figure("Late pieces, worst 10 s", "/late_share_worst_10s", Figure::formatShare),
@@ -46,6 +48,10 @@ record Figure(String label, String pointer, DoubleFunction<String> formatter) {
               "Server share rise after faults",
               "/stability/server_share_rise",
               Figure::formatShare),
+          new Figure(
+              "Datagrams a viewer and second",
+              "/datagrams_per_viewer_second",
+              Figure::formatNumber),
           new Figure("Lists", "/list_count", Figure::formatCount),
           new Figure("List requests refused", "/refused_share", Figure::formatShare),
           new Figure("List latency p99", "/list_p99_ms", Figure::formatMs),

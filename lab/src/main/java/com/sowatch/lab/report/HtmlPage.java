@@ -104,7 +104,7 @@ public final class HtmlPage {
     for (Report report : reports) {
       appendElement("h3", report.formatTitle());
       html.append("<ul>");
-      appendElement("li", report.describeModel());
+      appendElement("li", report.json().path("model").asString(""));
       report.listNotes().forEach(note -> appendElement("li", note));
       html.append("</ul>\n");
     }

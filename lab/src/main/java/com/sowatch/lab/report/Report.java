@@ -22,12 +22,16 @@ import tools.jackson.databind.node.ObjectNode;
 /** A run's JSON report. */
 public record Report(JsonNode json) {
   private static final String FORMAT = "sowatch-lab-report/1";
+  private static final String PROTOCOL_VIEWER_MODEL =
+      "Protocol viewers computed their transfers from healthy sources, at a mean rate and without"
+          + " taking a slot. Figures of pieces and bytes are those of the full viewers.";
 
   /** Scores a run whose checks are complete. */
   public static Report createReport(RunDescription run, RunResult result) {
     Measurements measurements = result.measurements();
     ObjectNode json = Json.MAPPER.createObjectNode().put("format", FORMAT).putPOJO("run", run);
     Scores.putScores(json, measurements);
+    json.put("model", describeModel(run, measurements));
     ObjectNode violations = json.putObject("violations");
     for (Promise promise : Promise.values()) {
       violations.put(promise.getKey(), measurements.getViolationCount(promise));
@@ -178,6 +182,9 @@ public record Report(JsonNode json) {
     json.path("run")
         .path("overrides")
         .forEach(option -> notes.add("run with " + option.asString("")));
+    if (json.at("/clients/protocol_viewer").isObject()) {
+      notes.add("figures of pieces and bytes are those of the full viewers");
+    }
     double sourceShare = json.path("checker").path("source_share").asDouble(1);
     if (sourceShare < 1) {
       notes.add(
@@ -189,8 +196,13 @@ public record Report(JsonNode json) {
   }
 
   /** Says what was real and what was modelled. */
-  String describeModel() {
-    return switch (json.at("/run/mode").asString("")) {
+  private static String describeModel(RunDescription run, Measurements measurements) {
+    return describeMode(run.mode())
+        + (measurements.getMeanProtocolViewerCount() == 0 ? "" : " " + PROTOCOL_VIEWER_MODEL);
+  }
+
+  private static String describeMode(String mode) {
+    return switch (mode) {
       case "cluster" ->
           "Trackers, datagrams and disks were real; delay, loss and transfers were modelled.";
       case "bytes" -> "Processes, pieces and transfers were real, on shaped links.";

@@ -74,6 +74,7 @@ final class Scores {
         "failed_path_share",
         measurements.getTotal(Metric.FAILED_PATHS),
         measurements.getTotal(Metric.PATHS));
+    TrackerLoad.putScores(report, measurements);
     report.put("deferred_count", measurements.getTotal(Metric.DEFERRED_LIST_REQUESTS));
     ObjectNode refusals = report.putObject("refusals");
     measurements
@@ -82,7 +83,7 @@ final class Scores {
             refusals.put(reason.toLowerCase(Locale.ROOT), Arrays.stream(counts).sum()));
     ObjectNode totals = report.putObject("totals");
     for (Metric metric : Metric.values()) {
-      if (metric != Metric.VIEWER_DELTA) {
+      if (!metric.isDelta()) {
         totals.put(metric.getKey(), measurements.getTotal(metric));
       }
     }
@@ -92,7 +93,7 @@ final class Scores {
   static void putSeries(ObjectNode series, Measurements measurements) {
     series.putPOJO("viewers", measurements.getViewerCounts());
     for (Metric metric : Metric.values()) {
-      if (metric != Metric.VIEWER_DELTA) {
+      if (!metric.isDelta()) {
         series.putPOJO(metric.getKey(), measurements.getSeries(metric));
       }
     }

@@ -9,11 +9,13 @@ import java.util.List;
  * One experiment. Run time is 0 at the start of the warm-up, and scoring follows the warm-up.
  *
  * @param scale multiplies viewers, event sizes and machines per cluster
+ * @param protocolViewerShare the share of the viewers that only load and check the trackers
  * @param duration how long the run is scored
  */
 public record Scenario(
     String name,
     @Default("1") @Range(min = 1e-6, max = 100) double scale,
+    @Default("0") @Range(min = 0, max = 1) double protocolViewerShare,
     @Range(min = 10, max = 86_400) Duration warmUp,
     @Range(min = 1, max = 86_400) Duration duration,
     Network network,
@@ -26,11 +28,21 @@ public record Scenario(
     if (!(scale >= 1e-6 && scale <= 100)) {
       throw new IllegalArgumentException("scale is " + scale + "; expected 0.000001 to 100");
     }
+    if (!(protocolViewerShare >= 0 && protocolViewerShare <= 1)) {
+      throw new IllegalArgumentException(
+          "the protocol viewer share is " + protocolViewerShare + "; expected 0 to 1");
+    }
   }
 
   /** Returns this scenario with its scale multiplied by {@code factor}. */
   public Scenario withScale(double factor) {
     return createCopy(scale * factor, duration, trackers, timeline);
+  }
+
+  public Scenario withProtocolViewerShare(double share) {
+    return new Scenario(
+        name, scale, share, warmUp, duration, network, catalogue, servers, viewers, trackers,
+        timeline);
   }
 
   public Scenario withDuration(Duration newDuration) {
@@ -82,6 +94,7 @@ public record Scenario(
     return new Scenario(
         name,
         newScale,
+        protocolViewerShare,
         warmUp,
         newDuration,
         network,

@@ -152,7 +152,8 @@ public final class Simulation {
       if (startMs % 1_000 == 0) {
         progress.accept(startMs);
       }
-      if (startMs >= censusMs) {
+      // The bounds need every viewer's transfers.
+      if (startMs >= censusMs && scenario.protocolViewerShare() == 0) {
         takeCensus(censusMs >= scenario.getWarmUpMs());
         censusMs += Diagnostics.INTERVAL_MS;
       }

@@ -32,6 +32,17 @@ public record ViewerProfile(
     }
   }
 
+  /**
+   * How often each other slot of a peer is in use during an upload. See
+   * journal/protocol-viewers.md.
+   */
+  private static final double SLOT_UTILIZATION = 0.25;
+
+  /** Returns the share of the uplink that is left by {@code uploadShare} of the other uploads. */
+  public double estimateFreeUplinkShare(double uploadShare) {
+    return 1 / (1 + uploadShare * SLOT_UTILIZATION * Math.max(0, slotCount - 1));
+  }
+
   public ViewerProfile withEquipment(
       int newSlotCount, double newUplinkMbit, double newDownlinkMbit, int newCachePieceCount) {
     return new ViewerProfile(

@@ -2,6 +2,7 @@ package com.sowatch.lab.workload;
 
 import com.sowatch.alto.MapTopology;
 import com.sowatch.lab.scenario.Scenario;
+import com.sowatch.protocol.Hashing;
 import java.util.List;
 
 /** Everything that a scenario and a seed fix in advance. Immutable, and equal on every machine. */
@@ -33,6 +34,12 @@ public record World(
         population,
         new Devices(scenario, population, servers.getMachineCount() + 1, seeds),
         MapUpdate.createUpdates(scenario, geography, seeds));
+  }
+
+  /** A device keeps its kind, and the kind is independent of everything else in the workload. */
+  public boolean isProtocolViewer(long peerId) {
+    long hash = Hashing.mixBits(Long.reverse(PeerIds.getSerial(peerId)));
+    return (hash >>> 11) * 0x1p-53 < scenario.protocolViewerShare();
   }
 
   /** Returns the latest map that has been published at {@code nowMs}. */

@@ -6,19 +6,30 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.Offer;
+import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Usage;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each counter stays at zero on the product, and fires when the product is broken for it. */
 class BrokenSystemTest {
   private static final long FAULT_MS = 40_000;
 
-  private final TestSystem system = new TestSystem();
+  /** Runs a test with full viewers only, and with protocol viewers only. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @ParameterizedTest(name = "protocolViewerShare = {0}")
+  @ValueSource(doubles = {0, 1})
+  private @interface ViewerKindTest {}
+
+  private TestSystem system = new TestSystem(0);
 
   @Test
   void soundSystemAcrossFailoverHasNoViolation() {
@@ -46,14 +57,42 @@ class BrokenSystemTest {
   }
 
   @Test
+  void soundSystemAcrossFailoverHasNoViolationWithProtocolViewers() {
+    system = new TestSystem(1);
+    system.runUntil(FAULT_MS);
+    system.electLeaders();
+    system.requestAudits();
+
+    Measurements measurements = system.finishRun();
+
+    assertThat(measurements.getViolationExamples()).isEmpty();
+    assertThat(measurements.getTotal(Metric.UNANSWERED_NEEDS)).isZero();
+    assertThat(measurements.getTotal(Metric.AUDITS)).isGreaterThan(100);
+    assertThat(measurements.getTotal(Metric.CHECKED_LISTINGS)).isGreaterThan(1_000);
+    assertThat(measurements.getTotal(Metric.COMPUTED_TRANSFERS)).isGreaterThan(1_000);
+    assertThat(measurements.getTotal(Metric.PIECES)).isZero();
+    assertThat(measurements.getTotal(Metric.TRANSFERS)).isZero();
+  }
+
+  @ViewerKindTest
+  void shardDropsJoinsWithoutRefusalLeavesNeedsUnanswered(double protocolViewerShare) {
+    system = new TestSystem(protocolViewerShare);
+    system.runUntil(FAULT_MS);
+    system.exchangeFault = exchange -> exchange.purpose() == Purpose.JOIN ? null : exchange;
+
+    assertThat(system.finishRun().getTotal(Metric.UNANSWERED_NEEDS)).isGreaterThan(50);
+  }
+
+  @Test
   void viewerSkipsVerificationViolatesHash() {
     system.acceptsCorruptPieces = true;
 
     assertViolation(Promise.HASH, "accepts corrupt bytes");
   }
 
-  @Test
-  void shardIgnoresAccusationsViolatesHash() {
+  @ViewerKindTest
+  void shardIgnoresAccusationsViolatesHash(double protocolViewerShare) {
+    system = new TestSystem(protocolViewerShare);
     system.exchangeFault =
         exchange ->
             replaceParts(
@@ -64,8 +103,9 @@ class BrokenSystemTest {
     assertViolation(Promise.HASH, "viewers reported corruption");
   }
 
-  @Test
-  void shardExceedsBudgetByOneViolatesSlots() {
+  @ViewerKindTest
+  void shardExceedsBudgetByOneViolatesSlots(double protocolViewerShare) {
+    system = new TestSystem(protocolViewerShare);
     changeOffers(offer ->
         new Offer(
             offer.port(),
@@ -78,16 +118,18 @@ class BrokenSystemTest {
     assertViolation(Promise.SLOTS, "usable leases");
   }
 
-  @Test
-  void shardRollsMapBackViolatesMapVersion() {
+  @ViewerKindTest
+  void shardRollsMapBackViolatesMapVersion(double protocolViewerShare) {
+    system = new TestSystem(protocolViewerShare);
     system.runUntil(FAULT_MS);
     changeLists(list -> new SourceList(1, list.titleId(), list.firstPiece(), list.assignments()));
 
     assertViolation(Promise.MAP_VERSION, "got map version 1 ");
   }
 
-  @Test
-  void leaderLosesCommittedEntriesViolatesDurability() {
+  @ViewerKindTest
+  void leaderLosesCommittedEntriesViolatesDurability(double protocolViewerShare) {
+    system = new TestSystem(protocolViewerShare);
     system.runUntil(FAULT_MS - 1_000);
     List<byte[]> oldDisks = system.takeSnapshots();
     system.runUntil(FAULT_MS);
@@ -98,8 +140,9 @@ class BrokenSystemTest {
   }
 
   /** Sequence numbers stay right, and the next report would repair it, so only an audit sees it. */
-  @Test
-  void shardStoresWrongHoldingsViolatesDurability() {
+  @ViewerKindTest
+  void shardStoresWrongHoldingsViolatesDurability(double protocolViewerShare) {
+    system = new TestSystem(protocolViewerShare);
     system.runUntil(FAULT_MS - 5_000);
     changeHoldings(items -> items.removeRange(items.getStart(0), items.getStart(0) + 1));
     system.runUntil(FAULT_MS);
@@ -110,8 +153,9 @@ class BrokenSystemTest {
     assertViolation(Promise.DURABILITY, "the audit returned");
   }
 
-  @Test
-  void shardClockRunsSlowViolatesSilence() {
+  @ViewerKindTest
+  void shardClockRunsSlowViolatesSilence(double protocolViewerShare) {
+    system = new TestSystem(protocolViewerShare);
     system.shardClock = nowMs -> nowMs / 8;
     // A report of an unreachable peer would usually unlist it before its silence counts.
     system.exchangeFault =
@@ -124,16 +168,18 @@ class BrokenSystemTest {
     assertViolation(Promise.SILENCE, "whose last message was at");
   }
 
-  @Test
-  void shardInventsHoldingsViolatesLiveSource() {
+  @ViewerKindTest
+  void shardInventsHoldingsViolatesLiveSource(double protocolViewerShare) {
+    system = new TestSystem(protocolViewerShare);
     system.runUntil(FAULT_MS);
     changeHoldings(items -> items.addRange(0, 200));
 
     assertViolation(Promise.LIVE_SOURCE, "had not reported pieces");
   }
 
-  @Test
-  void listMissesFirstPieceViolatesLiveSource() {
+  @ViewerKindTest
+  void listMissesFirstPieceViolatesLiveSource(double protocolViewerShare) {
+    system = new TestSystem(protocolViewerShare);
     changeLists(list ->
         new SourceList(
             list.mapVersion(), list.titleId(), list.firstPiece() + 1, list.assignments()));
@@ -141,8 +187,9 @@ class BrokenSystemTest {
     assertViolation(Promise.LIVE_SOURCE, "does not cover");
   }
 
-  @Test
-  void shardSendsNeitherListNorRefusalViolatesLiveSource() {
+  @ViewerKindTest
+  void shardSendsNeitherListNorRefusalViolatesLiveSource(double protocolViewerShare) {
+    system = new TestSystem(protocolViewerShare);
     changeLists(_ -> null);
 
     assertViolation(Promise.LIVE_SOURCE, "neither a list nor a refusal");

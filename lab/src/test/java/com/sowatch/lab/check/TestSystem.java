@@ -13,6 +13,7 @@ import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.network.HostRuntime;
 import com.sowatch.lab.network.TransferMessage;
 import com.sowatch.lab.network.ViewerLogic;
+import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -60,20 +61,22 @@ final class TestSystem implements HostRuntime {
   boolean acceptsCorruptPieces;
   boolean ignoresDescriptors;
 
-  private final World world = World.createWorld(TestScenarios.loadScenario("small.yaml"), 1);
-  private final RunRecorder recorder =
-      new RunRecorder(
-          new RecorderSettings(
-              world.scenario().getWarmUpMs(), world.scenario().getEndMs(), 0, 1, null),
-          1);
-  private final HostGroup group =
-      new HostGroup(world, 0, 1, this, recorder.getPartition(0), this::createLogic);
+  private final World world;
+  private final RunRecorder recorder;
+  private final HostGroup group;
   private final List<ShardTable> tables =
       Stream.generate(ShardTable::new).limit(SHARD_COUNT).toList();
   private final Shard[] shards = new Shard[SHARD_COUNT];
   private long term;
 
-  TestSystem() {
+  TestSystem(double protocolViewerShare) {
+    Scenario scenario =
+        TestScenarios.loadScenario("small.yaml").withProtocolViewerShare(protocolViewerShare);
+    world = World.createWorld(scenario, 1);
+    recorder =
+        new RunRecorder(
+            new RecorderSettings(scenario.getWarmUpMs(), scenario.getEndMs(), 0, 1, null), 1);
+    group = new HostGroup(world, 0, 1, this, recorder.getPartition(0), this::createLogic);
     electLeaders();
   }
 

@@ -1,0 +1,114 @@
+package com.sowatch.lab.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.lab.check.RecorderSettings;
+import com.sowatch.lab.check.RunRecorder;
+import com.sowatch.lab.check.TestScenarios;
+import com.sowatch.lab.workload.ViewerProfile.Behaviour;
+import com.sowatch.lab.workload.World;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.TrackerDirectory;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs four host groups as two processes, each of which has one table. */
+final class SourceRatesTest implements HostRuntime {
+  private static final int GROUP_COUNT = 4;
+
+  private final List<SourceRates> tables = List.of(new SourceRates(2), new SourceRates(2));
+  private final List<HostGroup> groups = new ArrayList<>();
+  private long nowMs;
+
+  @BeforeEach
+  void startGroups() {
+    World world =
+        World.createWorld(TestScenarios.loadScenario("small.yaml").withProtocolViewerShare(0.5), 1);
+    var recorder = new RunRecorder(new RecorderSettings(0, 100_000, 0, 0, null), GROUP_COUNT);
+    for (int index = 0; index < GROUP_COUNT; index++) {
+      groups.add(
+          new HostGroup(
+              world,
+              index,
+              GROUP_COUNT,
+              this,
+              recorder.getPartition(index),
+              ViewerLogic.Factory.SOWATCH));
+    }
+    runFor(12_000);
+  }
+
+  @Test
+  void everyTableHasTheRatesOfExactlyTheHealthySources() {
+    List<ViewerHost> viewers = groups.stream().flatMap(group -> group.viewers.stream()).toList();
+
+    assertThat(viewers).anyMatch(viewer -> viewer.profile.behaviour() == Behaviour.CORRUPT);
+    assertThat(viewers).allSatisfy(viewer -> assertRate(viewer, isHealthySource(viewer)));
+  }
+
+  @Test
+  void departureRemovesTheRate() {
+    ViewerHost source = findLastingSource();
+
+    source.leave(false, nowMs);
+    runFor(10);
+
+    assertRate(source, false);
+  }
+
+  @Test
+  void pauseRemovesTheRateUntilItsLeasesHaveExpired() {
+    ViewerHost source = findLastingSource();
+
+    source.pause(nowMs + 1_000, nowMs);
+    runFor(1_000 + Timing.LEASE_MS);
+    assertRate(source, false);
+    runFor(10);
+
+    assertRate(source, true);
+  }
+
+  private void assertRate(ViewerHost source, boolean isExpected) {
+    assertThat(tables).allMatch(table -> (table.getBytesPerMs(source.peerId) > 0) == isExpected);
+  }
+
+  private ViewerHost findLastingSource() {
+    return groups.getLast().viewers.stream()
+        .filter(viewer -> isHealthySource(viewer) && viewer.session.endMs() > 100_000)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static boolean isHealthySource(ViewerHost viewer) {
+    return viewer.profile.slotCount() > 0 && viewer.profile.behaviour() == Behaviour.NORMAL;
+  }
+
+  private void runFor(long durationMs) {
+    for (long endMs = nowMs + durationMs; nowMs < endMs; ) {
+      nowMs += 5;
+      groups.forEach(group -> group.runUntil(nowMs));
+    }
+  }
+
+  @Override
+  public SourceRates getSourceRates() {
+    return tables.get(groups.size() / 2);
+  }
+
+  @Override
+  public TrackerDirectory getDirectory() {
+    return new TrackerDirectory(1, List.of(List.of(Endpoint.fromIpv4(1, 1))));
+  }
+
+  @Override
+  public void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange, long timeMs) {}
+
+  @Override
+  public void sendTransferMessage(int hostGroupIndex, TransferMessage message) {
+    groups.get(hostGroupIndex).deliverTransferMessage(message);
+  }
+}
