@@ -28,7 +28,7 @@ def start_cluster_with_idle_control_leader():
     """
     cluster = create_cluster(shard_count=1, zone="a")
     cluster.start_trackers(5)
-    for _ in range(12):
+    for _ in range(20):
         cluster.wait_until_stable()
         time.sleep(3)
         shard, control = cluster.require_status()["groups"]
@@ -37,16 +37,18 @@ def start_cluster_with_idle_control_leader():
         log_message(f"the control leader is {leader.node_id}; idle in the shard: {idle_ids}")
         if leader.node_id in idle_ids:
             return cluster, leader
-        if leader.node_id == shard["leader_id"]:
-            restarted = leader
+        shard_leader = cluster.trackers[shard["leader_id"]]
+        if leader is shard_leader or leader.config["zone"] != shard_leader.config["zone"]:
+            restarted = leader if leader.config["zone"] == "b" else shard_leader
+            restarted.config["zone"] = "a"
         else:
             # A follower in another zone than the shard's leader becomes the successor.
             restarted = cluster.trackers[min(idle_ids)]
-            restarted.config["zone"] = "b"
+            restarted.config["zone"] = "b" if leader.config["zone"] == "a" else "a"
         restarted.stop_process()
         restarted.start_process()
         restarted.wait_until_ready()
-    raise SetupError("the control leader was the shard's leader or successor after 12 restarts")
+    raise SetupError("the control leader was the shard's leader or successor after 20 restarts")
 
 
 def wait_for_connections(trackers):
