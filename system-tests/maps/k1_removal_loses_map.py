@@ -46,7 +46,7 @@ def check_map_version():
         "tracker 4 did not join",
     )
     time.sleep(5)
-    result = cluster.run_sowatch("node", "remove", 1, check=False)
+    result = cluster.run_sowatch("node", "remove", 1, check=False, timeout_s=120)
     if result.returncode == 0:
         first.stop_process(signal.SIGTERM)
     second.stop_process()
