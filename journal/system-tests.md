@@ -1,5 +1,49 @@
 # One black-box suite
 
+## The runner and the harness
+
+**Problem.** The reproductions of bugs lived outside the project, on eleven harnesses that each started a cluster in its own way. `cluster init` and the mandatory write headers would have broken all of them,
+just when the control plane was being replaced. Now `harness/cluster.py` alone deploys a cluster, and `harness/tracker.py` alone adds the headers.
+
+| Question | Options | Choice |
+|---|---|---|
+| Framework | pytest, or scripts | Scripts. Each test needs its own namespaces and cores, so it is a process anyway, and `--control` and the difference between a failure and a setup failure stay as they were |
+| Cleanup | Lists of processes and mounts, as before, or a PID namespace | The script is PID 1, so the kernel ends every process and mount with it, also after SIGKILL. Only cgroups and frozen disks need code |
+| Addresses | Ports on 127.0.0.1, or an address for each process | Addresses with the default ports, as in a deployment. Each service also has its own copies of its secrets |
+| Partitions | Three ways existed | One class: by source address between hosts, and by the process's Unix group on loopback |
+| Declaring cores | A table, or arguments of `run_test` | Arguments, which the runner reads from the source. A new script cannot be left out of a table |
+
+**Cores.** Three trackers on one core are founded in about 20 s. Two such tests on one core took 50 s, near the command's timeout, so only tests with one tracker share a core.
+A slow core can also hide a bug. On one core, `removal_of_all_replicas_never_finishes` passed on ec8b68cd, presumably because the removals no longer overlapped. On two it fails there, so it has two.
+A JVM on one core would choose the serial collector, so services are told that they have two.
+
+**Can the ported tests still fail?** 24 ran once against ec8b68cd, whose bugs they reproduce, from a scratch copy of the harness that sent no write headers: all ten of `control/`, two of `restore/`, six of `maps/`, two of `catalogue/` and four of `field/`.
+22 failed, as they should. The removal above passed, and so did `k1_removal_loses_map`, which took 251 s, as long as when its `node remove` waits in vain. In a second run it failed, like the original beside it; the cause of the first result is unknown.
+`periods_sharing_a_file` and `decomposed_title_name` failed before their fixes and pass after them. The other tests of these areas were not run against a build that has their bug.
+
+### Replaced tests
+
+Each keeps its name and its faults.
+
+| Test | What was removed | Replacement |
+|---|---|---|
+| `restore/publish_before_restore_blocks_restore` | Empty trackers that found a cluster and take records back | The trackers stay empty for the 40 s that the script allowed for the return. The first `init --from` must succeed; before, a second restore could. Ids and files must be unchanged, the map back, and the job's title registered |
+| `restore/returned_record_undoes_withdrawal` | Returned records | Neither name may play after 60 s, as before, nor 60 s after `catalogue import`. Both replacements must be reported as diverged, and their files must exist |
+| `restore/recovery_reuses_title_id` | Returned records | `film` must play, as before, and be reported. After the import, it and an acknowledged `episode` must be in the catalogue and play |
+| `restore/upgrade_loses_admin_writes` | The upgrade from 33d20ae | The same eight writes to mixed versions, in an upgrade from dc6fd203 with TLS, two servers and an account service. Settings are compared on every tracker. Viewers of dc6fd203 read exact bytes throughout, each read within 30 s |
+| `restore/recovery_drops_write_on_running_trackers` | Reads without a quorum | It is the former `tools/check-forced-recovery`, with the script's `--control` |
+| `maps/restore_stops_following` | `restore` into a running cluster | The same 12 trials and 45 s, with emptied trackers and `init --from`. The original race needed a running follower, which a restore no longer meets |
+| `catalogue/server_reports_foreign_title_file` | Publishing while a server has unknown records | The foreign server joins after the publish, so that the ids collide, and must not be listed with its file, before or after `catalogue discard`. It must then copy the title and keep its own file. The variant `joined-first` has the original order |
+
+### Smaller differences
+
+- `catalogue/server_carries_deletion_between_clusters` and three `restore/restore_*` tests use `init --from`, and keep their assertions.
+- A write to a tracker that is about to be paused or cut off fetches its base revision before the fault, so that the write itself still meets the fault.
+- `withdrawn_title_plays_in_partition` passes `--wait 0`, so that its 64 s still start at the commit.
+- Options that selected another fault are variants, which always run. `paused_tracker_replays_push` lost its slow mode through the command line.
+- The two `recovery_*` tests on five trackers need a control leader that is neither the shard's leader nor its successor. They founded up to 12 clusters to get one, but the first seed now wins most first elections, and one run found none.
+  Restarts alone cannot help, since the two trackers that stay up become leader and successor. The setup now restarts a tracker in another zone, which attracts the successor. Both tests still fail on ec8b68cd.
+
 ## The protocol client, the audit, and the tests of shards, guards, load and viewers
 
 **Problem.** These scripts had five copies of one wire codec, five scripted clients, and a way to start a cluster for nearly every area or script. A change to founding or to a message would have

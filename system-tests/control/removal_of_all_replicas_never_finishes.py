@@ -3,6 +3,7 @@ active.
 
 Trackers 1 to 3 are replaced by 4 to 6. The operator starts the new ones, waits until the cluster is
 balanced, and runs `node remove ID --wait 0` for 3, 2 and 1. No fault is injected.
+On one core the commands are so slow that the removals may not overlap.
 With --control, each removal finishes before the next command.
 """
 
@@ -44,4 +45,4 @@ def check_removal():
     )
 
 
-run_test(check_removal, seconds=110)
+run_test(check_removal, seconds=110, cores=2)
