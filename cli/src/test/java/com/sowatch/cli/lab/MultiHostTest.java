@@ -2,6 +2,7 @@ package com.sowatch.cli.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.admin.TitleRegistration;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.PortBlock;
 import java.nio.file.Path;
@@ -23,6 +24,10 @@ class MultiHostTest {
     try (var cluster =
             LocalCluster.start(new LocalCluster.Settings(directory.resolve("trackers"), 1, 2));
         var executor = Executors.newCachedThreadPool()) {
+      // Its id is also that of the lab's most popular title.
+      cluster
+          .getAdminClient()
+          .registerTitle(new TitleRegistration("other", "1".repeat(64), 5_000, 1_000, 2_000));
       PortBlock ports = cluster.reservePorts();
       Instant startTime = Instant.now().plusSeconds(10);
       List<Future<LabInvocation>> hosts =
@@ -55,6 +60,7 @@ class MultiHostTest {
             .readCleanReport(file);
 
     assertThat(report.get("viewer_count").asInt()).isBetween(330, 480);
+    assertThat(report.get("refusals").has("not_granted")).isFalse();
     assertThat(report.at("/run/tracker_count").asInt()).isEqualTo(1);
     assertThat(report.get("viewers_per_tracker_core").asLong()).isPositive();
     assertThat(report.at("/totals/checked_listings").asLong()).isGreaterThan(200);

@@ -31,6 +31,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One UDP socket for all the hosts of a group. Tokens attest each host's simulated address. Session
@@ -45,15 +46,13 @@ final class ClientSocket implements AutoCloseable {
   /** Longer than the wait for the latest start time plus the longest scenario. */
   static final Duration TOKEN_VALIDITY = Duration.ofDays(4);
 
-  /** The lab's titles are in no catalogue, so any tag is accepted. */
-  private static final ContentTag CONTENT_TAG = new ContentTag(0);
-
   private final ManualIoEventLoop loop =
       new ManualIoEventLoop(Thread.currentThread(), UdpSocket.createIoHandlerFactory());
   private final UdpSocket socket;
   private final ClientCodec codec = new ClientCodec();
   private final SessionKeyDeriver deriver;
   private final PassSigner passSigner;
+  private final @Nullable ContentTag contentTag;
   private final RecentKeys recentKeys = new RecentKeys();
   private final int keyId;
   private final long expiryEpochSecond;
@@ -68,10 +67,12 @@ final class ClientSocket implements AutoCloseable {
 
   /** Binds a socket that only the calling thread may use. */
   ClientSocket(
-      InetAddress localAddress, KeyRing keyRing, Geography geography, MessageHandler handler)
+      InetAddress localAddress, TrackerFleet fleet, Geography geography, MessageHandler handler)
       throws IOException {
     this.geography = geography;
     this.handler = handler;
+    contentTag = fleet.getContentTag();
+    KeyRing keyRing = fleet.getKeyRing();
     deriver = keyRing.createDeriver();
     passSigner = keyRing.deriveAccessKeys().createSigner();
     keyId = keyRing.getActiveKeyId();
@@ -86,8 +87,7 @@ final class ClientSocket implements AutoCloseable {
     AccessPass pass =
         demand == null
             ? null
-            : passSigner.signPass(
-                sender.peerId(), demand.titleId(), CONTENT_TAG, expiryEpochSecond);
+            : passSigner.signPass(sender.peerId(), demand.titleId(), contentTag, expiryEpochSecond);
     return codec.sealExchange(
         createCredential(sender), pass, exchange, DepartureQueue.LENGTH_MULTIPLE);
   }

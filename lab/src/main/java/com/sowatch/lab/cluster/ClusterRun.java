@@ -154,8 +154,7 @@ public final class ClusterRun {
         jobs.startJob(
             "generator-" + thread,
             () -> {
-              try (var generator =
-                  new Generator(world, fleet.getKeyRing(), state, policer, partition, port)) {
+              try (var generator = new Generator(world, fleet, state, policer, partition, port)) {
                 unprepared.countDown();
                 generator.runGroup(clockFuture.get(), time, threadIndex);
               }

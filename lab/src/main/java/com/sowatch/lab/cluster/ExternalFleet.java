@@ -4,6 +4,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.admin.ClusterStatus;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.KeyRing;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,6 +40,12 @@ public final class ExternalFleet implements TrackerFleet {
   @Override
   public AdminClient getAdminClient() {
     return admin;
+  }
+
+  /** The catalogue may have other content under the ids of the lab's titles, now or later. */
+  @Override
+  public @Nullable ContentTag getContentTag() {
+    return null;
   }
 
   @Override

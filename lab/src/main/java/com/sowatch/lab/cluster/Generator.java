@@ -23,7 +23,6 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.TrackerMessage;
-import com.sowatch.protocol.auth.KeyRing;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -85,7 +84,7 @@ final class Generator implements HostRuntime, AutoCloseable {
   /** Builds the group on the calling thread, which must also call {@link #runGroup}. */
   Generator(
       World world,
-      KeyRing keyRing,
+      TrackerFleet fleet,
       RunState state,
       TrackerPolicer policer,
       PartitionRecorder recorder,
@@ -113,7 +112,7 @@ final class Generator implements HostRuntime, AutoCloseable {
     socket =
         new ClientSocket(
             tracker.isLoopbackAddress() ? tracker : new InetSocketAddress(0).getAddress(),
-            keyRing,
+            fleet,
             world.geography(),
             this::receiveMessage);
   }

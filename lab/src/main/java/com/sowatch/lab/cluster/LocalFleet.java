@@ -8,6 +8,7 @@ import com.sowatch.lab.workload.World;
 import com.sowatch.launcher.CpuSet;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
+import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.KeyRing;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -114,6 +115,12 @@ public record LocalFleet(LocalCluster cluster, List<CpuSet> cpuSets) implements 
   @Override
   public AdminClient getAdminClient() {
     return cluster.getAdminClient();
+  }
+
+  /** The catalogue is empty, so any tag is accepted, and costs what a real viewer's pass does. */
+  @Override
+  public ContentTag getContentTag() {
+    return new ContentTag(0);
   }
 
   @Override
