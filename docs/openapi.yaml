@@ -970,6 +970,7 @@ components:
         record: {$ref: '#/components/schemas/TitleRecord'}
         signature: {type: string}
         write_ids: {type: array, items: {type: string}, description: 'The latest 16 writes to the title, oldest first.'}
+        is_served: {type: boolean, description: Whether a server has had this successor of a replaced title. Omitted if false.}
     CataloguePosition:
       type: object
       properties:
@@ -990,7 +991,7 @@ components:
         is_current: {type: boolean, description: False if this tracker is cut off from the control leader.}
         is_diverged: {type: boolean}
         resolution_id: {type: string, description: Changes with each import or discard.}
-        withdrawn_names: {type: array, items: {type: string}, description: The diverged titles that the operator has withdrawn.}
+        withdrawn_entries: {type: array, items: {$ref: '#/components/schemas/CatalogueEntry'}, description: The titles outside the catalogue whose names it has withdrawn or deleted.}
         key_id: {type: integer}
         cluster_id: {type: string}
         sample_pass: {type: string, description: An expired access pass under the active key.}
@@ -1001,7 +1002,6 @@ components:
       properties:
         follower_id: {type: string}
         records: {type: array, items: {$ref: '#/components/schemas/SignedTitleRecord'}}
-        withdrawn_names: {type: array, items: {type: string}}
     DivergenceSelection:
       type: object
       properties:
@@ -1015,6 +1015,7 @@ components:
         changes: {type: array, items: {type: string}}
         conflicts: {type: array, items: {type: string}, description: Why an import keeps only the withdrawals.}
         commands: {type: array, items: {type: string}, description: Each repeats a write that an import leaves out or reverses.}
+        enforcing_command: {type: [string, 'null'], description: Makes a lost withdrawal or deletion bind every follower before a decision.}
     UnconfirmedFollower:
       type: object
       properties:

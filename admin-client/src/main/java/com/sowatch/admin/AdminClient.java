@@ -175,16 +175,10 @@ public final class AdminClient implements AutoCloseable {
    * operator's decision. The others are resolved.
    */
   public List<SignedTitleRecord> reportDivergedRecords(
-      String followerId, List<SignedTitleRecord> records, Set<String> withdrawnNames)
-      throws IOException {
+      String followerId, List<SignedTitleRecord> records) throws IOException {
     List<SignedTitleRecord> pending = new ArrayList<>();
     for (List<SignedTitleRecord> batch : DivergenceReport.partitionRecords(records)) {
-      Set<String> names =
-          batch.stream()
-              .map(signed -> signed.record().entry().name())
-              .filter(withdrawnNames::contains)
-              .collect(Collectors.toSet());
-      var report = new DivergenceReport(followerId, batch, names);
+      var report = new DivergenceReport(followerId, batch);
       for (int index :
           sendUnguardedJson("POST", "/v1/catalogue/diverged-records", report, int[].class)) {
         pending.add(batch.get(index));

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isCurrent false if the tracker is cut off from the control leader
  * @param isDiverged whether followers have reported records that await the operator's decision
  * @param resolutionId changes whenever the operator imports or discards such records
- * @param withdrawnNames the names of such records that the operator has withdrawn
+ * @param withdrawnEntries the titles outside the catalogue whose names it has withdrawn or deleted
  * @param keyId the key that signed the records
  * @param clusterId the configured {@code cluster_id}
  * @param samplePass an expired access pass under the active key
@@ -29,7 +29,7 @@ public record CatalogueUpdate(
     boolean isCurrent,
     boolean isDiverged,
     String resolutionId,
-    Set<String> withdrawnNames,
+    Set<CatalogueEntry> withdrawnEntries,
     int keyId,
     String clusterId,
     String samplePass,
@@ -47,7 +47,7 @@ public record CatalogueUpdate(
         pages.stream().allMatch(CatalogueUpdate::isCurrent),
         last.isDiverged,
         last.resolutionId,
-        last.withdrawnNames,
+        last.withdrawnEntries,
         pages.getFirst().keyId,
         last.clusterId,
         last.samplePass,

@@ -1,6 +1,7 @@
 package com.sowatch.admin;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A name with writes that followers have and the trackers lack.
@@ -9,10 +10,13 @@ import java.util.List;
  * @param changes how each record differs from the trackers'
  * @param conflicts why an import adopts only the withdrawals; empty if it adopts everything
  * @param commands each repeats a write that an import leaves out or reverses
+ * @param enforcingCommand if the trackers offer a title that these followers have withdrawn or
+ *     deleted, the command that stops it on all others before a decision
  */
 public record DivergedTitle(
     String name,
     List<String> followerIds,
     List<String> changes,
     List<String> conflicts,
-    List<String> commands) {}
+    List<String> commands,
+    @Nullable String enforcingCommand) {}

@@ -5,21 +5,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
-/**
- * Records of a follower that the catalogue does not include.
- *
- * @param withdrawnNames the {@link CatalogueUpdate#withdrawnNames} that the follower has received
- */
-public record DivergenceReport(
-    String followerId, List<SignedTitleRecord> records, Set<String> withdrawnNames) {
+/** Records of a follower that the catalogue does not include. */
+public record DivergenceReport(String followerId, List<SignedTitleRecord> records) {
   public DivergenceReport {
     CataloguePoll.checkFollowerId(followerId);
-    if (records == null || records.stream().anyMatch(Objects::isNull) || withdrawnNames == null) {
-      throw new IllegalArgumentException("records and withdrawn_names must be arrays");
+    if (records == null || records.stream().anyMatch(Objects::isNull)) {
+      throw new IllegalArgumentException("records must be an array of signed records");
     }
     Arguments.checkRange(
         "the size of records", records.size(), 1, SignedTitleRecord.MAX_BATCH_SIZE);

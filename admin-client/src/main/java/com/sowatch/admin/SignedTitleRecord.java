@@ -2,6 +2,8 @@ package com.sowatch.admin;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -12,12 +14,15 @@ import java.util.Objects;
  *
  * @param writeIds the title's latest writes, oldest first; empty if only releases up to dc6fd203
  *     have written it
+ * @param isServed whether a server has had this successor of a replaced title. Not signed
  */
 @JsonIgnoreProperties("history") // In the files of release dc6fd203's followers.
 public record SignedTitleRecord(
     TitleRecord record,
     String signature,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> writeIds) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> writeIds,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean isServed) {
   /** The most records or registrations in one request, whose body is limited to 1 MiB. */
   public static final int MAX_BATCH_SIZE = 500;
 
@@ -28,6 +33,14 @@ public record SignedTitleRecord(
     if (record == null || signature == null || writeIds.stream().anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException("record and signature are required, and no null write id");
     }
+  }
+
+  public SignedTitleRecord(TitleRecord record, String signature, List<String> writeIds) {
+    this(record, signature, writeIds, false);
+  }
+
+  public SignedTitleRecord withServed(boolean newIsServed) {
+    return new SignedTitleRecord(record, signature, writeIds, newIsServed);
   }
 
   /** Returns whether a holder of {@code other} loses no write by taking this record instead. */

@@ -35,6 +35,13 @@ public final class TitleNames {
     }
   }
 
+  /** Returns the normal form of {@code name}, and the added names that are equivalent to it. */
+  public Stream<String> streamEquivalentNames(String name) {
+    String normalForm = normalizeName(name);
+    return Stream.concat(
+        Stream.of(normalForm), variantsByNormalForm.getOrDefault(normalForm, Set.of()).stream());
+  }
+
   /**
    * Returns {@code name} if it is in use, else the equivalent name that is, else {@code name}.
    *
@@ -46,8 +53,7 @@ public final class TitleNames {
     if ((variants.isEmpty() && normalForm.equals(name)) || isInUse.test(name)) {
       return name;
     }
-    List<String> matches =
-        Stream.concat(Stream.of(normalForm), variants.stream()).filter(isInUse).sorted().toList();
+    List<String> matches = streamEquivalentNames(name).filter(isInUse).sorted().toList();
     if (matches.size() > 1) {
       throw new IllegalArgumentException(
           "title \"%s\" is ambiguous; use one of the names whose URL encodings are %s"

@@ -56,7 +56,8 @@ public record TitleRecord(
 
   /** Returns whether {@code other} has the same name and content, under any id. */
   public boolean hasEqualContent(TitleRecord other) {
-    return TitleRegistration.fromEntry(entry).equals(TitleRegistration.fromEntry(other.entry));
+    return TitleNames.isEquivalent(entry.name(), other.entry.name())
+        && entry.manifestDigest().equals(other.entry.manifestDigest());
   }
 
   /** Returns a sentence such as {@code title "film" is withdrawn}. */

@@ -47,7 +47,7 @@ public final class MockTracker implements AutoCloseable {
   public final Set<SignedTitleRecord> pendingRecords = ConcurrentHashMap.newKeySet();
 
   public final Set<TitleRecord> resolvedRecords = ConcurrentHashMap.newKeySet();
-  public final Set<String> withdrawnNames = ConcurrentHashMap.newKeySet();
+  public final Set<CatalogueEntry> withdrawnEntries = ConcurrentHashMap.newKeySet();
   public final List<CataloguePoll> polls = new CopyOnWriteArrayList<>();
   public final List<CatalogueEntry> confirmedEntries = new CopyOnWriteArrayList<>();
   public final List<Integer> unreportedIds = new CopyOnWriteArrayList<>();
@@ -112,7 +112,7 @@ public final class MockTracker implements AutoCloseable {
   public synchronized void replaceHistory(TitleRecord... newRecords) {
     history.clear();
     pendingRecords.clear();
-    withdrawnNames.clear();
+    withdrawnEntries.clear();
     resolvedRecords.clear();
     records.clear();
     Stream.of(newRecords).forEach(record -> records.put(record.getId(), record));
@@ -126,7 +126,7 @@ public final class MockTracker implements AutoCloseable {
   public synchronized void discardRecords() {
     resolvedRecords.addAll(listPendingRecords());
     pendingRecords.clear();
-    withdrawnNames.clear();
+    withdrawnEntries.clear();
   }
 
   public List<TitleRecord> listPendingRecords() {
@@ -173,7 +173,7 @@ public final class MockTracker implements AutoCloseable {
             isCurrent,
             !pendingRecords.isEmpty(),
             "" + resolvedRecords.size(),
-            Set.copyOf(withdrawnNames),
+            Set.copyOf(withdrawnEntries),
             keyId,
             clusterId,
             "",
@@ -192,7 +192,6 @@ public final class MockTracker implements AutoCloseable {
         pendingIndexes.add(index);
       }
     }
-    withdrawnNames.addAll(report.withdrawnNames());
     call.sendJson(pendingIndexes);
   }
 

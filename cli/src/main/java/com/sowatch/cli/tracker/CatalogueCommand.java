@@ -81,8 +81,7 @@ public final class CatalogueCommand {
                         || options.names.stream()
                             .anyMatch(name ->
                                 TitleNames.isEquivalent(name, each.record().entry().name())))
-                .toList(),
-            Set.of());
+                .toList());
       }
       resolveTitles(client, "import", options);
     }
@@ -167,6 +166,11 @@ public final class CatalogueCommand {
           .conflicts()
           .forEach(
               cause -> text.append("  an import keeps only withdrawals, since " + cause + "\n"));
+      if (title.enforcingCommand() != null && label.equals("diverged")) {
+        text.append("  only these followers refuse it. To stop it everywhere now, run `")
+            .append(title.enforcingCommand())
+            .append("`\n");
+      }
       if (!title.commands().isEmpty()) {
         text.append("  afterwards, run those of these commands that still apply:\n");
         title.commands().forEach(command -> text.append("    ").append(command).append('\n'));

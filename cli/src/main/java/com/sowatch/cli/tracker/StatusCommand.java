@@ -76,7 +76,8 @@ public final class StatusCommand implements Callable<Integer> {
       warnings.addFirst(
           ("the catalogue has diverged. Titles with writes that the trackers lack: %d, such as %s,"
                   + " on %s. List them with `sowatch catalogue diff`, then run `sowatch catalogue"
-                  + " import` or `sowatch catalogue discard`")
+                  + " import` or `sowatch catalogue discard`. A lost withdrawal binds only the"
+                  + " followers that have it, until you import or repeat it")
               .formatted(
                   catalogue.divergedTitleCount(),
                   String.join(", ", catalogue.divergedTitleNames()),

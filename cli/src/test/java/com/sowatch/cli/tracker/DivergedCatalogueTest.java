@@ -26,7 +26,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,13 +110,13 @@ class DivergedCatalogueTest {
     startServer();
     Viewer viewer = startViewer(startAccountService());
 
-    single.client.reportDivergedRecords("server-9", drillRecords, Set.of());
+    single.client.reportDivergedRecords("server-9", drillRecords);
 
     single.awaitDivergence("film");
     assertThat(readTitle(viewer.openTitle("film"))).isEqualTo("film");
     assertThat(single.runner.runCommand("catalogue", "discard", "--follower=server-9"))
         .contains("discarded: \"film\"", "deleted on followers");
-    assertThat(single.client.reportDivergedRecords("server-8", drillRecords, Set.of())).isEmpty();
+    assertThat(single.client.reportDivergedRecords("server-8", drillRecords)).isEmpty();
     assertThat(single.client.listTitleRecords()).singleElement().matches(TitleRecord::isAvailable);
     assertThat(content.resolve("0.title")).exists();
   }
@@ -185,7 +184,7 @@ class DivergedCatalogueTest {
             old.signature(),
             List.of("altered"));
 
-    assertThat(single.client.reportDivergedRecords("test", List.of(old, altered), Set.of()))
+    assertThat(single.client.reportDivergedRecords("test", List.of(old, altered)))
         .containsExactly(altered);
     assertThat(single.runner.runCommand("catalogue", "import")).contains("conflict", "no key");
     assertThat(single.client.listTitleRecords())

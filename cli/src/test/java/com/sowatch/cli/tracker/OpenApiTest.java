@@ -131,7 +131,7 @@ class OpenApiTest {
                   + " partition, a replacement or two families")
           .allMatch(member ->
               member.matches(
-                      "Location.served_id|RangeExtension.*|Reply.pace_ms|Reply.is_catalogue_stale|Directory.dual_stack_endpoints")
+                      "Location.served_id|SignedTitleRecord.is_served|RangeExtension.*|Reply.pace_ms|Reply.is_catalogue_stale|Directory.dual_stack_endpoints")
                   || member.matches(
                       "Acknowledgement.idle_cells|Reply.cache_advice|CacheAdvice.*|RetentionValue.*"));
       softly
@@ -363,7 +363,7 @@ class OpenApiTest {
     callRoute("POST /v1/catalogue/reservations", record.toString());
     callRoute(
         "POST /v1/catalogue/diverged-records",
-        "{'follower_id':'silent','withdrawn_names':[],'records':[%s]}"
+        "{'follower_id':'silent','records':[%s]}"
             .formatted(record.toString().replace("film", "lost")));
     callRoutes("GET /v1/catalogue/divergence");
     callRoute("POST /v1/catalogue/import", "{'names':['film'],'follower_id':'silent'}");

@@ -29,7 +29,7 @@ class ReportQueueTest {
   /** Lacks its last byte. */
   private static final String REPORT_START =
       """
-      {"follower_id": "test", "withdrawn_names": [], "records": [{"signature": "", "record": %s}]\
+      {"follower_id": "test", "records": [{"signature": "", "record": %s}]\
       """
           .formatted(
               Json.toText(

@@ -9,7 +9,6 @@ import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.server.catalogue.CatalogueFile.Content;
 import com.sowatch.server.catalogue.CatalogueFile.InactiveRecord;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -50,7 +49,7 @@ public final class CatalogueCopy {
         new EffectiveRecords(
             content.records(),
             divergedRecords,
-            content.withdrawnNames(),
+            content.withdrawnEntries(),
             content.discardedEntries());
   }
 
@@ -124,8 +123,7 @@ public final class CatalogueCopy {
             update.clusterId(),
             List.copyOf(inactiveRecords),
             update.position(),
-            selectNames(
-                Sets.union(content.withdrawnNames(), update.withdrawnNames()), inactiveRecords),
+            update.withdrawnEntries(),
             selectUnregistered(content.discardedEntries(), records));
     return next.equals(content) ? this : new CatalogueCopy(next);
   }
@@ -157,15 +155,8 @@ public final class CatalogueCopy {
             content.clusterId(),
             inactiveRecords,
             content.position(),
-            selectNames(content.withdrawnNames(), inactiveRecords),
+            content.withdrawnEntries(),
             discardedEntries));
-  }
-
-  private static Set<String> selectNames(Set<String> names, Collection<InactiveRecord> records) {
-    return records.stream()
-        .map(inactive -> inactive.signed().record().entry().name())
-        .filter(names::contains)
-        .collect(Collectors.toUnmodifiableSet());
   }
 
   private static Set<CatalogueEntry> selectUnregistered(

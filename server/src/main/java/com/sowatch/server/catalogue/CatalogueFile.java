@@ -24,7 +24,7 @@ public final class CatalogueFile {
    *
    * @param keyId the key that signed all {@code records}
    * @param records the trackers' catalogue at {@code position}
-   * @param withdrawnNames the names of inactive records that an operator has withdrawn
+   * @param withdrawnEntries the titles outside that catalogue whose names it has stopped
    * @param discardedEntries the titles whose diverged records were not adopted, until a server has
    *     renamed their files
    */
@@ -34,7 +34,7 @@ public final class CatalogueFile {
       @Nullable String clusterId,
       List<InactiveRecord> inactiveRecords,
       @Nullable CataloguePosition position,
-      Set<String> withdrawnNames,
+      Set<CatalogueEntry> withdrawnEntries,
       Set<CatalogueEntry> discardedEntries) {
     static final Content EMPTY =
         new Content(0, List.of(), null, List.of(), null, Set.of(), Set.of());
@@ -42,7 +42,7 @@ public final class CatalogueFile {
     Content {
       Objects.requireNonNull(records, "records");
       inactiveRecords = Objects.requireNonNullElse(inactiveRecords, List.of());
-      withdrawnNames = Objects.requireNonNullElse(withdrawnNames, Set.of());
+      withdrawnEntries = Objects.requireNonNullElse(withdrawnEntries, Set.of());
       discardedEntries = Objects.requireNonNullElse(discardedEntries, Set.of());
     }
   }

@@ -60,8 +60,7 @@ final class DivergenceReporter {
     List<SignedTitleRecord> records =
         batches.stream().limit(MAX_STEP_BATCH_COUNT).flatMap(List::stream).toList();
     hasBacklog = batches.size() > MAX_STEP_BATCH_COUNT;
-    List<SignedTitleRecord> pending =
-        admin.reportDivergedRecords(followerId, records, copy.getContent().withdrawnNames());
+    List<SignedTitleRecord> pending = admin.reportDivergedRecords(followerId, records);
     if (!pending.isEmpty() && reportedRecords.isEmpty()) {
       LOGGER.error(
           "The catalogue has diverged: the trackers lack writes to up to {} title records, such as"

@@ -41,12 +41,17 @@ public final class EffectiveRecords {
   EffectiveRecords(
       List<SignedTitleRecord> followed,
       List<SignedTitleRecord> diverged,
-      Set<String> withdrawnNames,
+      Set<CatalogueEntry> withdrawnEntries,
       Set<CatalogueEntry> discardedEntries) {
     Map<CatalogueEntry, TitleRecord> records = new LinkedHashMap<>();
     followed.forEach(signed -> records.put(signed.record().entry(), signed.record()));
     if (!diverged.isEmpty()) {
-      addDivergedRecords(records, followed, diverged, withdrawnNames);
+      addDivergedRecords(records, followed, diverged);
+    }
+    for (CatalogueEntry entry : withdrawnEntries) {
+      // A server may have the file without the record. It must not count as the name's title.
+      records.putIfAbsent(entry, new TitleRecord(entry, State.AVAILABLE, Long.MAX_VALUE, 0));
+      withdrawTitle(records, entry);
     }
     for (CatalogueEntry entry : discardedEntries) {
       if (records.putIfAbsent(entry, new TitleRecord(entry, State.DELETED, 0, 0)) == null) {
@@ -131,19 +136,17 @@ public final class EffectiveRecords {
   private void addDivergedRecords(
       Map<CatalogueEntry, TitleRecord> records,
       List<SignedTitleRecord> followed,
-      List<SignedTitleRecord> diverged,
-      Set<String> withdrawnNames) {
+      List<SignedTitleRecord> diverged) {
     ListMultimap<String, SignedTitleRecord> followedByName =
-        Multimaps.index(followed, signed -> signed.record().entry().name());
-    Multimaps.index(diverged, signed -> signed.record().entry().name())
+        Multimaps.index(followed, EffectiveRecords::normalizeName);
+    Multimaps.index(diverged, EffectiveRecords::normalizeName)
         .asMap()
         .forEach((name, ownRecords) -> {
           List<SignedTitleRecord> others = followedByName.get(name);
           ownRecords.forEach(own -> addDivergedRecord(records, own, others));
           List<SignedTitleRecord> all = ImmutableList.copyOf(Iterables.concat(ownRecords, others));
           // A withdrawal that a lost write has provably followed stops only its own title.
-          if (withdrawnNames.contains(name)
-              || ownRecords.stream().anyMatch(own -> withdrawsName(own.record()))
+          if (ownRecords.stream().anyMatch(own -> withdrawsName(own.record()))
               || others.stream()
                   .anyMatch(other ->
                       withdrawsName(other.record())
@@ -184,6 +187,10 @@ public final class EffectiveRecords {
       records.put(entry, record.withState(State.WITHDRAWN));
       divergedEntries.add(entry);
     }
+  }
+
+  private static String normalizeName(SignedTitleRecord signed) {
+    return TitleNames.normalizeName(signed.record().entry().name());
   }
 
   private static boolean withdrawsName(TitleRecord record) {

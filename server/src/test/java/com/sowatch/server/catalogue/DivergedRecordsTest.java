@@ -158,16 +158,29 @@ class DivergedRecordsTest {
 
   @Test
   void withdrawalOfADivergedNameOutlastsASecondLoss() {
-    pollOnce();
+    TitleRecord film = pollOnce().getEffectiveRecords().findLatestRecord("film");
     tracker.replaceHistory();
     assertThat(listPlayableNames(pollOnce())).containsExactly("film");
-    tracker.withdrawnNames.add("film");
+    var withdrawal = new TitleRecord(film.entry(), TitleRecord.State.WITHDRAWN, 0, 5);
+    tracker.records.put(film.getId(), withdrawal);
     assertThat(listPlayableNames(pollOnce())).isEmpty();
 
-    tracker.replaceHistory();
+    tracker.replaceHistory(film);
 
     assertThat(listPlayableNames(pollOnce())).isEmpty();
-    assertThat(tracker.withdrawnNames).containsExactly("film");
+    assertThat(tracker.listPendingRecords()).contains(withdrawal);
+  }
+
+  @Test
+  void titleOutsideTheCatalogueIsRefusedWithoutItsRecord() {
+    TitleRecord lost = tracker.addTitle(7, "film");
+    tracker.records.remove(7);
+    tracker.withdrawnEntries.add(lost.entry());
+
+    EffectiveRecords records = pollOnce().getEffectiveRecords();
+
+    assertThat(records.findFileRecord(7, lost.entry().manifestDigest()).isAvailable()).isFalse();
+    assertThat(records.findLatestRecord("film").getId()).isZero();
   }
 
   @Test

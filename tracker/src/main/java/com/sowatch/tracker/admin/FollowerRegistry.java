@@ -2,12 +2,14 @@ package com.sowatch.tracker.admin;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.CataloguePoll;
 import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.CatalogueStatus.UnconfirmedFollower;
 import com.sowatch.protocol.Json;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlStore;
+import com.sowatch.tracker.control.Divergence;
 import com.sowatch.tracker.control.WriteGuard;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,12 +50,14 @@ public final class FollowerRegistry {
 
   private final ControlStore store;
   private final Catalogue catalogue;
+  private final Divergence divergence;
   private final Map<String, CataloguePoll> unsavedPolls = new ConcurrentHashMap<>();
   private Instant nextExpiry = Instant.MIN;
 
   public FollowerRegistry(ControlStore store) {
     this.store = store;
     catalogue = new Catalogue(store);
+    divergence = new Divergence(store);
   }
 
   /** Polls need no control group, so {@link #savePolls} stores them. */
@@ -97,14 +102,26 @@ public final class FollowerRegistry {
             .sorted(Collections.reverseOrder(Map.Entry.comparingByValue()))
             .limit(MAX_NAME_COUNT)
             .toList();
+    SetMultimap<String, String> reporterIds = divergence.findReportedWithdrawals();
+    List<String> reportedNames =
+        reporterIds.keySet().stream()
+            .filter(each -> storedName == null || each.equals(storedName))
+            .sorted()
+            .limit(MAX_NAME_COUNT)
+            .toList();
     return readEntries().entrySet().stream()
         .map(follower ->
             new UnconfirmedFollower(
                 follower.getKey(),
                 follower.getValue().lastPollEpochSecond,
-                withdrawals.stream()
-                    .filter(each -> each.getValue() > follower.getValue().confirmedSequence)
-                    .map(Map.Entry::getKey)
+                Stream.concat(
+                        reportedNames.stream()
+                            .filter(each -> !reporterIds.containsEntry(each, follower.getKey())),
+                        withdrawals.stream()
+                            .filter(each -> each.getValue() > follower.getValue().confirmedSequence)
+                            .map(Map.Entry::getKey))
+                    .distinct()
+                    .limit(MAX_NAME_COUNT)
                     .toList()))
         .filter(follower -> !follower.names().isEmpty())
         .toList();

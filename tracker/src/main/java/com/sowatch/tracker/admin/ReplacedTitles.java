@@ -112,8 +112,7 @@ public final class ReplacedTitles {
   }
 
   private boolean isServed(TitleRecord record) {
-    return locatedRecords.contains(record)
-        || store.getValue(Catalogue.SERVED_PREFIX + record.getId()) != null;
+    return locatedRecords.contains(record) || catalogue.isServed(record.getId());
   }
 
   private void saveServedSuccessors() throws InterruptedException {
@@ -121,15 +120,7 @@ public final class ReplacedTitles {
     locatedRecords.removeIf(record -> !names.contains(record.entry().name()));
     for (List<TitleRecord> batch :
         Lists.partition(List.copyOf(locatedRecords), SignedTitleRecord.MAX_BATCH_SIZE)) {
-      store.runTransaction(draft -> {
-        for (TitleRecord record : batch) {
-          String key = Catalogue.SERVED_PREFIX + record.getId();
-          if (draft.getValue(key) == null) {
-            draft.putValue(key, Long.toString(Instant.now().getEpochSecond()));
-          }
-        }
-        return true;
-      });
+      catalogue.markServed(batch);
       batch.forEach(locatedRecords::remove);
     }
   }

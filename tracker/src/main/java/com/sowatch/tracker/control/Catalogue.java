@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -123,18 +124,47 @@ public final class Catalogue {
       if (state != TitleRecord.State.WITHDRAWN) {
         edit.checkNotDiverged();
       }
-      List<DivergedRecord> pending =
-          index.listDivergedRecords(name).stream().filter(DivergedRecord::isPending).toList();
-      if (pending.isEmpty()
-          && edit.findCurrentRecord(name) == null
+      if (state == TitleRecord.State.WITHDRAWN && edit.findCurrentRecord(name) == null) {
+        registerLostTitle(edit, name);
+      }
+      if (edit.findCurrentRecord(name) == null
           && (state != TitleRecord.State.DELETED || listRecords(name).isEmpty())) {
         return false;
       }
-      pending.forEach(record -> edit.putDivergedRecord(record.withWithdrawal(edit.getSequence())));
       edit.changeState(name, state);
       edit.claimName(guard, name);
       return true;
     });
+  }
+
+  /**
+   * Gives a name that only followers have its title, so that its withdrawal is a write like any
+   * other: every follower stores it, and reports it after a further loss.
+   */
+  private void registerLostTitle(CatalogueEdit edit, String name) {
+    index.listDivergedRecords(name).stream()
+        .filter(each -> each.isPending() && each.getName().equals(name))
+        .filter(each -> each.signed().record().isCurrent())
+        .max(Comparator.comparingLong(each -> each.signed().record().version()))
+        .ifPresent(lost -> {
+          if (lost.isAuthentic() && edit.findRecord(lost.getEntry().title().id()) == null) {
+            edit.putRecord(lost.signed().record(), lost.signed().writeIds());
+          } else {
+            edit.registerTitle(TitleRegistration.fromEntry(lost.getEntry()), null);
+          }
+        });
+  }
+
+  /** Stores that a server has had these successors. Followers keep that with their records. */
+  public void markServed(List<TitleRecord> records) throws InterruptedException {
+    runEdit(edit -> {
+      records.forEach(record -> edit.markServed(record.getId()));
+      return true;
+    });
+  }
+
+  public boolean isServed(int titleId) {
+    return store.getValue(SERVED_PREFIX + titleId) != null;
   }
 
   /** Deletes replaced titles, unless they have changed or the catalogue has diverged. */
@@ -192,13 +222,15 @@ public final class Catalogue {
     }
     StoredRecord last = page.isLast() ? null : page.records().getLast();
     return new CatalogueUpdate(
-        page.records().stream().map(record -> record.signRecord(signer)).toList(),
+        page.records().stream()
+            .map(record -> record.signRecord(signer).withServed(isServed(record.getId())))
+            .toList(),
         page.head(),
         isSnapshot,
         isCurrent,
         page.isDiverged(),
         page.resolutionId(),
-        page.withdrawnNames(),
+        page.withdrawnEntries(),
         signer.getKeyId(),
         clusterId,
         samplePass,
@@ -238,10 +270,14 @@ public final class Catalogue {
   /** Returns the stored name that is equivalent to {@code name}, preferring one with a title. */
   public String resolveName(String name) {
     TitleNames names = index.getNames();
-    String resolved = names.resolveName(name, this::hasTitle);
-    return hasTitle(resolved)
-        ? resolved
-        : names.resolveName(name, each -> !listRecords(each).isEmpty());
+    for (Predicate<String> isInUse :
+        List.<Predicate<String>>of(this::hasTitle, this::hasLostTitle)) {
+      String resolved = names.resolveName(name, isInUse);
+      if (isInUse.test(resolved)) {
+        return resolved;
+      }
+    }
+    return names.resolveName(name, each -> !listRecords(each).isEmpty());
   }
 
   /** An exact match wins, or a repeated deletion would go on to an equivalent name's title. */
@@ -250,8 +286,12 @@ public final class Catalogue {
   }
 
   private boolean hasTitle(String name) {
-    return store.getValue(CatalogueIndex.ENTRY_PREFIX + name) != null
-        || index.listDivergedRecords(name).stream().anyMatch(DivergedRecord::isPending);
+    return store.getValue(CatalogueIndex.ENTRY_PREFIX + name) != null;
+  }
+
+  private boolean hasLostTitle(String name) {
+    return index.listDivergedRecords(name).stream()
+        .anyMatch(each -> each.isPending() && each.getName().equals(name));
   }
 
   /** Returns a title's entry or null. Only a miss needs the control group. */
@@ -271,15 +311,17 @@ public final class Catalogue {
     return index.findRecord(titleId);
   }
 
-  /**
-   * Returns a title that only followers have, if it awaits the operator's decision or is not
-   * available. Its viewers ask for it by name and id.
-   */
+  /** Returns a title that only followers have had. Its viewers ask for it by name and id. */
   public @Nullable TitleRecord findDivergedRecord(String name, int titleId) {
+    Set<CatalogueEntry> stoppedEntries = index.getStoppedTitles().entries();
     return index.listDivergedRecords(name).stream()
-        .filter(each -> each.isPending() || !each.getEffectiveRecord().isAvailable())
-        .map(DivergedRecord::getEffectiveRecord)
+        .filter(each -> each.isPending() || stoppedEntries.contains(each.getEntry()))
+        .map(each -> each.signed().record())
         .filter(record -> record.getId() == titleId)
+        .map(record ->
+            record.isAvailable() && stoppedEntries.contains(record.entry())
+                ? record.withState(TitleRecord.State.WITHDRAWN)
+                : record)
         .max(Comparator.comparingLong(TitleRecord::version))
         .orElse(null);
   }

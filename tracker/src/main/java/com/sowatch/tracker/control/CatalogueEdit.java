@@ -69,10 +69,6 @@ final class CatalogueEdit {
     return draft;
   }
 
-  long getSequence() {
-    return position.sequence();
-  }
-
   /** Refuses the transaction while followers have writes that the catalogue lacks. */
   void checkNotDiverged() {
     List<DivergedRecord> pending = index.listPendingRecords();
@@ -229,7 +225,9 @@ final class CatalogueEdit {
 
   /** Records that a server has had the title, unless that is known. */
   void markServed(int titleId) {
-    if (readValue(Catalogue.SERVED_PREFIX + titleId) == null) {
+    StoredRecord stored = findRecord(titleId);
+    if (stored != null && readValue(Catalogue.SERVED_PREFIX + titleId) == null) {
+      putRecord(stored.record(), stored.writeIds());
       writeValue(Catalogue.SERVED_PREFIX + titleId, Long.toString(now.getEpochSecond()));
     }
   }

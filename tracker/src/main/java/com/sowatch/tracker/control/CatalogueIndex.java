@@ -63,7 +63,7 @@ final class CatalogueIndex {
       CataloguePosition head,
       boolean isDiverged,
       String resolutionId,
-      Set<String> withdrawnNames) {}
+      Set<CatalogueEntry> withdrawnEntries) {}
 
   private record Order(long sequence, int titleId) {}
 
@@ -81,6 +81,7 @@ final class CatalogueIndex {
   private DivergenceIndex divergence = new DivergenceIndex();
   private @Nullable Set<Integer> unavailableIdsCopy;
   private @Nullable Map<Integer, ContentTag> contentTags;
+  private DivergenceIndex.@Nullable StoppedTitles stoppedTitles;
   private @Nullable TitleStateLog stateLog;
   private @Nullable Map<String, Long> withdrawalSequences;
   private Set<Integer> policyWithdrawnIds = Set.of();
@@ -149,9 +150,8 @@ final class CatalogueIndex {
     applyChanges();
     if (unavailableIdsCopy == null) {
       Stream<Integer> divergedIds =
-          divergence
-              .streamUnavailableRecords()
-              .map(diverged -> diverged.signed().record().getId())
+          getStoppedTitles().entries().stream()
+              .map(entry -> entry.title().id())
               .filter(titleId -> !recordsById.containsKey(titleId));
       unavailableIdsCopy =
           Stream.concat(unavailableIds.stream(), divergedIds)
@@ -170,10 +170,6 @@ final class CatalogueIndex {
           .forEach(stored ->
               sequences.merge(
                   stored.record().entry().name(), Math.max(1, stored.sequence()), Math::max));
-      divergence
-          .streamUnavailableRecords()
-          .filter(diverged -> diverged.withdrawalSequence() > 0)
-          .forEach(each -> sequences.merge(each.getName(), each.withdrawalSequence(), Math::max));
       withdrawalSequences = Map.copyOf(sequences);
     }
     return withdrawalSequences;
@@ -237,11 +233,23 @@ final class CatalogueIndex {
         Json.MAPPER.readValue(headText, CataloguePosition.class),
         !divergence.listPendingRecords().isEmpty(),
         historyValues.getOrDefault(RESOLUTION_ID_KEY, ""),
-        divergence
-            .streamUnavailableRecords()
-            .filter(DivergedRecord::isPending)
-            .map(DivergedRecord::getName)
-            .collect(Collectors.toSet()));
+        getStoppedTitles().withdrawnEntries());
+  }
+
+  synchronized DivergenceIndex.StoppedTitles getStoppedTitles() {
+    applyChanges();
+    if (stoppedTitles == null) {
+      stoppedTitles =
+          divergence.findStoppedTitles(name ->
+              streamRecords(
+                      names
+                          .streamEquivalentNames(name)
+                          .flatMap(each -> idsByName.get(each).stream())
+                          .toList())
+                  .sorted(Comparator.comparing(StoredRecord::record, CatalogueEdit.SUCCESSION))
+                  .toList());
+    }
+    return stoppedTitles;
   }
 
   private Stream<StoredRecord> streamRecords(Collection<Integer> titleIds) {
@@ -267,7 +275,7 @@ final class CatalogueIndex {
       if (key.startsWith(DivergedRecord.KEY_PREFIX)) {
         divergence.applyEntry(entry, names);
         unavailableIdsCopy = null;
-        withdrawalSequences = null;
+        stoppedTitles = null;
       } else if (value != null && key.startsWith(RECORD_PREFIX)) {
         TitleRecord record = Json.MAPPER.readValue(value, TitleRecord.class);
         records.put(record.getId(), record);
@@ -304,6 +312,7 @@ final class CatalogueIndex {
     unavailableIds.clear();
     historyValues.clear();
     divergence = new DivergenceIndex();
+    stoppedTitles = null;
     contentTags = null;
     unavailableIdsCopy = null;
     stateLog = null;
@@ -332,12 +341,15 @@ final class CatalogueIndex {
     StoredRecord previous = recordsById.put(titleId, stored);
     if (previous == null) {
       contentTags = null;
-      unavailableIdsCopy = null; // It may have the id as that of a diverged title.
     } else {
       if (record.isAvailable() && !previous.record().isAvailable()) {
         undoTimesNs.put(titleId, System.nanoTime());
       }
       recordsByOrder.remove(new Order(previous.sequence(), titleId));
+    }
+    if (!divergence.isEmpty()) {
+      stoppedTitles = null;
+      unavailableIdsCopy = null;
     }
     recordsByOrder.put(new Order(stored.sequence(), titleId), stored);
     idsByName.put(record.entry().name(), titleId);

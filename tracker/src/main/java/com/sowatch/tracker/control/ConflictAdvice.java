@@ -23,36 +23,38 @@ final class ConflictAdvice {
   }
 
   /**
-   * Returns the commands that repeat the writes which an import leaves out or reverses.
+   * Returns the commands that repeat the writes which an import leaves out or reverses. A lost
+   * deletion gives only a withdrawal, since the name may have other content by now.
    *
-   * @param records one name's diverged records, the current ones last
-   * @param current the trackers' title of that name before the import
-   * @param withdrawsName whether the import withdraws {@code current}
+   * @param outcomes the title that the name had last in each lost history
+   * @param titles the trackers' titles of that name before the import, in succession
+   * @param withdrawsName whether the import withdraws the current one
    */
   static List<String> listCommands(
-      List<TitleRecord> records, @Nullable TitleRecord current, boolean withdrawsName) {
-    String name = records.getFirst().entry().name();
-    String argument = (name.startsWith("-") ? "-- " : "") + quoteArgument(name);
-    String undo = "sowatch policy withdraw-title --undo " + argument;
+      List<TitleRecord> outcomes, List<TitleRecord> titles, boolean withdrawsName) {
+    TitleRecord current = titles.stream().filter(TitleRecord::isCurrent).findAny().orElse(null);
     Set<String> commands = new LinkedHashSet<>();
-    for (TitleRecord record : records) {
-      if (record.isCurrent()) {
-        if (current == null || !record.hasEqualContent(current)) {
-          commands.add(formatPublication(record.entry(), current != null));
-        }
-        if (current == null && !record.isAvailable()) {
-          commands.add("sowatch policy withdraw-title " + argument);
-        } else if (current != null && !current.isAvailable() && record.isAvailable()) {
-          commands.add(undo);
-        }
-      } else if (record.deletionEpochSecond() == 0 && current != null) {
-        commands.add("sowatch title delete " + argument);
+    for (TitleRecord record : outcomes) {
+      if (record.isCurrent()
+          && (current == null || !record.hasEqualContent(current))
+          && titles.stream().noneMatch(title -> title.entry().equals(record.entry()))) {
+        commands.add(formatPublication(record.entry(), current != null));
+      }
+      boolean wouldPlay = current == null ? record.isCurrent() : current.isAvailable();
+      if (!record.isAvailable() && wouldPlay && !withdrawsName) {
+        commands.add(formatWithdrawal("", record.entry().name()));
+      } else if (current != null && (withdrawsName || (record.isAvailable() && !wouldPlay))) {
+        commands.add(formatWithdrawal("--undo ", current.entry().name()));
       }
     }
-    if (withdrawsName) {
-      commands.add(undo);
-    }
     return List.copyOf(commands);
+  }
+
+  static String formatWithdrawal(String options, String name) {
+    return "sowatch policy withdraw-title "
+        + options
+        + (name.startsWith("-") ? "-- " : "")
+        + quoteArgument(name);
   }
 
   /** Servers rename the file of a title that the catalogue has not adopted. */

@@ -3,8 +3,8 @@ package com.sowatch.tracker.control;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
-import com.sowatch.admin.TitleRecord;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -13,21 +13,16 @@ import java.util.stream.Stream;
  *
  * @param isAuthentic whether a key of the ring had signed it
  * @param followerIds the first followers that reported it
- * @param withdrawalSequence of the operator's withdrawal of its name since the report, or 0
  * @param isPending false once the operator has decided against it. It is then kept, to resolve the
  *     reports of followers that return later
  */
 record DivergedRecord(
-    SignedTitleRecord signed,
-    boolean isAuthentic,
-    List<String> followerIds,
-    long withdrawalSequence,
-    boolean isPending) {
+    SignedTitleRecord signed, boolean isAuthentic, List<String> followerIds, boolean isPending) {
   static final String KEY_PREFIX = "titles/diverged/";
   private static final int MAX_FOLLOWER_COUNT = 8;
 
   static DivergedRecord fromReport(SignedTitleRecord signed, boolean isAuthentic) {
-    return new DivergedRecord(signed, isAuthentic, List.of(), 0, true);
+    return new DivergedRecord(signed, isAuthentic, List.of(), true);
   }
 
   String formatKey() {
@@ -39,12 +34,15 @@ record DivergedRecord(
     return signed.record().entry().name();
   }
 
-  /** Returns the record, with the operator's withdrawal if there is one. */
-  TitleRecord getEffectiveRecord() {
-    TitleRecord record = signed.record();
-    return withdrawalSequence > 0 && record.isAvailable()
-        ? record.withState(TitleRecord.State.WITHDRAWN)
-        : record;
+  CatalogueEntry getEntry() {
+    return signed.record().entry();
+  }
+
+  /**
+   * Returns whether its history has the latest of {@code writeIds}, which may be another title's.
+   */
+  boolean follows(List<String> writeIds) {
+    return !writeIds.isEmpty() && signed.writeIds().contains(writeIds.getLast());
   }
 
   /** Returns whether a decision about this record is also one about {@code other}. */
@@ -52,20 +50,17 @@ record DivergedRecord(
     return (isAuthentic || !other.isAuthentic) && signed.descendsFrom(other.signed);
   }
 
-  DivergedRecord withFollower(String followerId) {
+  DivergedRecord withReport(String followerId, boolean isServed) {
     List<String> ids =
         Stream.concat(followerIds.stream(), Stream.of(followerId))
             .distinct()
             .limit(MAX_FOLLOWER_COUNT)
             .toList();
-    return new DivergedRecord(signed, isAuthentic, ids, withdrawalSequence, isPending);
-  }
-
-  DivergedRecord withWithdrawal(long sequence) {
-    return new DivergedRecord(signed, isAuthentic, followerIds, sequence, isPending);
+    return new DivergedRecord(
+        signed.withServed(signed.isServed() || isServed), isAuthentic, ids, isPending);
   }
 
   DivergedRecord toRejected() {
-    return new DivergedRecord(signed, isAuthentic, followerIds, withdrawalSequence, false);
+    return new DivergedRecord(signed, isAuthentic, followerIds, false);
   }
 }

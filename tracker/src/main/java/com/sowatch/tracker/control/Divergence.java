@@ -1,9 +1,12 @@
 package com.sowatch.tracker.control;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.DivergedTitle;
 import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.DivergenceSelection;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Json;
@@ -17,6 +20,8 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +58,24 @@ public final class Divergence {
         pending.size(),
         pending.stream().map(DivergedRecord::getName).distinct().toList(),
         pending.stream().flatMap(each -> each.followerIds().stream()).distinct().sorted().toList());
+  }
+
+  /**
+   * Returns, by name, the followers that have reported the withdrawal or deletion of a title that
+   * the trackers offer. No other follower enforces it. Reads the local copy.
+   */
+  public SetMultimap<String, String> findReportedWithdrawals() {
+    SetMultimap<String, String> followerIds = HashMultimap.create();
+    for (DivergedRecord lost : index.listPendingRecords()) {
+      TitleRecord record = lost.signed().record();
+      String name = record.isAvailable() ? null : findOwnName(lost.getName());
+      if (name != null
+          && index.listRecords(name).stream()
+              .anyMatch(own -> ImportPlan.withdrawsTitle(record, own))) {
+        followerIds.putAll(name, lost.followerIds());
+      }
+    }
+    return followerIds;
   }
 
   /** Stores the records that are new here, and returns the index of each that is pending. */
@@ -92,7 +115,7 @@ public final class Divergence {
   public List<DivergedTitle> listTitles() throws InterruptedException {
     return catalogue.runEdit(edit ->
         groupByName(_ -> true).stream()
-            .map(records -> new ImportPlan(edit, records).describeTitle(true))
+            .map(records -> createPlan(edit, records).describeTitle(true))
             .toList());
   }
 
@@ -105,7 +128,7 @@ public final class Divergence {
       throws InterruptedException {
     var selection =
         new DivergenceSelection(
-            requested.names().stream().map(this::resolvePendingName).collect(Collectors.toSet()),
+            requested.names().stream().map(TitleNames::normalizeName).collect(Collectors.toSet()),
             requested.followerId());
     List<DivergedTitle> titles =
         catalogue.runEdit(edit ->
@@ -128,7 +151,7 @@ public final class Divergence {
         guard.checkData(draft, "the divergence", draft.getEntry(record.formatKey()).revision());
       }
       edit.claimName(guard, records.getFirst().getName());
-      var plan = new ImportPlan(edit, records);
+      var plan = createPlan(edit, records);
       titles.add(plan.describeTitle(isImport));
       if (isImport) {
         plan.importRecords();
@@ -158,19 +181,25 @@ public final class Divergence {
             Objects.requireNonNull(edit.readValue(RESOLUTION_KEY)), DivergedTitle[].class));
   }
 
-  private String resolvePendingName(String name) {
-    return index
-        .getNames()
-        .resolveName(
-            name,
-            each -> index.listDivergedRecords(each).stream().anyMatch(DivergedRecord::isPending));
+  private ImportPlan createPlan(CatalogueEdit edit, List<DivergedRecord> records) {
+    String name = records.getFirst().getName();
+    return new ImportPlan(edit, Objects.requireNonNullElse(findOwnName(name), name), records);
+  }
+
+  /** Returns the spelling under which the catalogue has a current title of {@code name}, if any. */
+  private @Nullable String findOwnName(String name) {
+    return Stream.concat(Stream.of(name), index.getNames().streamEquivalentNames(name))
+        .filter(each -> index.listRecords(each).stream().anyMatch(TitleRecord::isCurrent))
+        .findFirst()
+        .orElse(null);
   }
 
   /** A discard for one follower spares what another has reported too. */
   private static boolean isSelected(
       DivergedRecord record, DivergenceSelection selection, boolean isImport) {
     String followerId = selection.followerId();
-    return (selection.names().isEmpty() || selection.names().contains(record.getName()))
+    return (selection.names().isEmpty()
+            || selection.names().contains(TitleNames.normalizeName(record.getName())))
         && (followerId == null
             || (record.followerIds().contains(followerId)
                 && (isImport || record.followerIds().size() == 1)));
@@ -179,7 +208,11 @@ public final class Divergence {
   private Collection<List<DivergedRecord>> groupByName(Predicate<DivergedRecord> filter) {
     return index.listPendingRecords().stream()
         .filter(filter)
-        .collect(Collectors.groupingBy(DivergedRecord::getName, TreeMap::new, Collectors.toList()))
+        .collect(
+            Collectors.groupingBy(
+                each -> TitleNames.normalizeName(each.getName()),
+                TreeMap::new,
+                Collectors.toList()))
         .values();
   }
 
@@ -198,13 +231,8 @@ public final class Divergence {
       return false;
     }
     DivergedRecord updated =
-        Objects.requireNonNullElse(stored, reported).withFollower(report.followerId());
-    if (updated.withdrawalSequence() == 0
-        && (report.withdrawnNames().contains(name)
-            || known.stream()
-                .anyMatch(each -> each.isPending() && each.withdrawalSequence() > 0))) {
-      updated = updated.withWithdrawal(edit.getSequence());
-    }
+        Objects.requireNonNullElse(stored, reported)
+            .withReport(report.followerId(), reported.signed().isServed());
     if (!updated.equals(stored)) {
       edit.putDivergedRecord(updated);
       if (updated.isAuthentic()) {

@@ -2,43 +2,58 @@ package com.sowatch.tracker.control;
 
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleNames;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Json;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link DivergedRecord}s of a {@link CatalogueIndex}, whose lock guards it. */
 final class DivergenceIndex {
   private final Map<String, DivergedRecord> recordsByKey = new HashMap<>();
+
+  /** By normalized name, and then by key. */
   private final Table<String, String, DivergedRecord> recordsByName = TreeBasedTable.create();
-  private final Map<String, DivergedRecord> unavailableRecords = new HashMap<>();
+
   private @Nullable List<DivergedRecord> pendingRecords;
+
+  /**
+   * The diverged titles that must not play. It follows from the catalogue and the operator's
+   * decisions, and never from a report alone, which may be a drill's.
+   *
+   * @param withdrawnEntries those of a name that the catalogue has stopped
+   * @param entries these and the rejected ones
+   */
+  record StoppedTitles(Set<CatalogueEntry> withdrawnEntries, Set<CatalogueEntry> entries) {}
 
   void applyEntry(ControlTable.Entry entry, TitleNames names) {
     String key = entry.key();
     DivergedRecord previous = recordsByKey.remove(key);
     if (previous != null) {
-      recordsByName.remove(previous.getName(), key);
-      unavailableRecords.remove(key);
+      recordsByName.remove(TitleNames.normalizeName(previous.getName()), key);
     }
     if (entry.value() != null) {
       DivergedRecord record = Json.MAPPER.readValue(entry.value(), DivergedRecord.class);
       recordsByKey.put(key, record);
       names.addName(record.getName());
-      recordsByName.put(record.getName(), key, record);
-      if (record.withdrawalSequence() > 0
-          || (!record.isPending() && !record.signed().record().isAvailable())) {
-        unavailableRecords.put(key, record);
-      }
+      recordsByName.put(TitleNames.normalizeName(record.getName()), key, record);
     }
     pendingRecords = null;
   }
 
+  boolean isEmpty() {
+    return recordsByKey.isEmpty();
+  }
+
+  /** Returns the records of {@code name} and of the equivalent names. */
   List<DivergedRecord> listRecords(String name) {
-    return List.copyOf(recordsByName.row(name).values());
+    return List.copyOf(recordsByName.row(TitleNames.normalizeName(name)).values());
   }
 
   /** Returns the pending records, by name. */
@@ -49,8 +64,38 @@ final class DivergenceIndex {
     return pendingRecords;
   }
 
-  /** A follower's withdrawal counts only once the operator has decided about its record. */
-  Stream<DivergedRecord> streamUnavailableRecords() {
-    return unavailableRecords.values().stream();
+  /** {@code catalogue} gives a name's titles in succession. */
+  StoppedTitles findStoppedTitles(Function<String, List<StoredRecord>> catalogue) {
+    var stopped = new StoppedTitles(new HashSet<>(), new HashSet<>());
+    for (Map<String, DivergedRecord> row : recordsByName.rowMap().values()) {
+      List<StoredRecord> titles = catalogue.apply(row.values().iterator().next().getName());
+      List<DivergedRecord> pending =
+          row.values().stream().filter(DivergedRecord::isPending).toList();
+      boolean isWithdrawn = !titles.isEmpty() && stopsName(titles.getLast(), pending);
+      for (DivergedRecord record : row.values()) {
+        CatalogueEntry entry = record.getEntry();
+        if (titles.stream().anyMatch(title -> title.record().entry().equals(entry))) {
+          continue;
+        }
+        if (isWithdrawn) {
+          stopped.withdrawnEntries.add(entry);
+        }
+        if (isWithdrawn || pending.stream().noneMatch(each -> each.getEntry().equals(entry))) {
+          stopped.entries.add(entry);
+        }
+      }
+    }
+    return stopped;
+  }
+
+  /** A write that a lost one has provably followed decides nothing about the lost titles. */
+  private static boolean stopsName(StoredRecord last, List<DivergedRecord> pending) {
+    TitleRecord record = last.record();
+    return last.writeIds().isEmpty()
+        ? record.state() == TitleRecord.State.WITHDRAWN
+            && pending.stream()
+                .noneMatch(each -> each.signed().record().version() > record.version())
+        : !record.isAvailable()
+            && pending.stream().noneMatch(each -> each.follows(last.writeIds()));
   }
 }

@@ -7,11 +7,13 @@ import com.sowatch.admin.DivergedTitle;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +31,11 @@ final class ImportPlan {
 
   private final @Nullable String conflict;
 
-  ImportPlan(CatalogueEdit edit, List<DivergedRecord> pending) {
+  /** {@code name} is the trackers' spelling, which is equivalent to those in {@code pending}. */
+  ImportPlan(CatalogueEdit edit, String name, List<DivergedRecord> pending) {
     this.edit = edit;
     this.pending = pending;
-    name = pending.getFirst().getName();
+    this.name = name;
     for (DivergedRecord record : pending) {
       StoredRecord own = findOwnRecord(record.signed().record());
       if ((own == null || !own.toUnsigned().includes(record.signed()))
@@ -48,7 +51,7 @@ final class ImportPlan {
   /** Describes the records, and with {@code isImport} what an import leaves to the operator. */
   DivergedTitle describeTitle(boolean isImport) {
     boolean hasConflict = isImport && conflict != null;
-    List<TitleRecord> records = latest.stream().map(DivergedRecord::getEffectiveRecord).toList();
+    List<TitleRecord> records = latest.stream().map(each -> each.signed().record()).toList();
     return new DivergedTitle(
         name,
         pending.stream().flatMap(each -> each.followerIds().stream()).distinct().sorted().toList(),
@@ -60,29 +63,45 @@ final class ImportPlan {
             .toList(),
         hasConflict ? List.of(Objects.requireNonNull(conflict)) : List.of(),
         hasConflict
-            ? ConflictAdvice.listCommands(records, edit.findCurrentRecord(name), withdrawsName())
-            : List.of());
+            ? ConflictAdvice.listCommands(
+                listOutcomes(),
+                edit.listSuccession(name).stream().map(StoredRecord::record).toList(),
+                withdrawsName())
+            : List.of(),
+        withdrawsName() ? ConflictAdvice.formatWithdrawal("", name) : null);
   }
 
   void importRecords() {
     if (conflict == null) {
       latest.forEach(record -> adoptRecord(record.signed()));
       pending.forEach(edit::removeDivergedRecord);
-      if (pending.stream().anyMatch(record -> record.withdrawalSequence() > 0)) {
-        edit.changeState(name, WITHDRAWN);
+      TitleRecord current = edit.findCurrentRecord(name);
+      if (current != null && !current.isAvailable()) {
+        withdrawTitles(_ -> true);
+      }
+      for (DivergedRecord record : pending) {
+        if (record.signed().isServed() && findOwnRecord(record.signed().record()) != null) {
+          edit.markServed(record.getEntry().title().id());
+        }
       }
       return;
     }
     if (withdrawsName()) {
       edit.changeState(name, WITHDRAWN);
     }
-    for (DivergedRecord record : latest) {
-      StoredRecord own = findOwnRecord(record.signed().record());
-      if (own != null && own.record().isAvailable() && isStopped(record.getEffectiveRecord())) {
-        edit.changeState(own.record(), WITHDRAWN);
-      }
-    }
+    withdrawTitles(own ->
+        !own.isCurrent()
+            && latest.stream()
+                .map(each -> each.signed().record())
+                .anyMatch(record -> record.entry().equals(own.entry()) && isStopped(record)));
     discardRecords();
+  }
+
+  private void withdrawTitles(Predicate<TitleRecord> filter) {
+    edit.listSuccession(name).stream()
+        .map(StoredRecord::record)
+        .filter(own -> own.isAvailable() && filter.test(own))
+        .forEach(own -> edit.changeState(own, WITHDRAWN));
   }
 
   void discardRecords() {
@@ -104,9 +123,6 @@ final class ImportPlan {
       record = record.withVersion(own.record().version() + 1);
     }
     edit.putRecord(record, signed.writeIds());
-    if (own == null && record.isCurrent() && edit.listSuccession(name).size() > 1) {
-      edit.markServed(record.getId()); // It may have been, and a name never goes back.
-    }
   }
 
   private @Nullable String findConflict() {
@@ -124,9 +140,6 @@ final class ImportPlan {
       if (adopted.put(record.getId(), record) != null) {
         return "followers have different writes to id " + record.getId();
       }
-      if (own == null && isStopped(record) && hasOtherCurrentId(record)) {
-        return "the trackers have the content of id %d under another id".formatted(record.getId());
-      }
       if (own != null && !isSuccessor(diverged.signed(), own)) {
         return "both histories have written to id " + record.getId();
       }
@@ -134,14 +147,6 @@ final class ImportPlan {
     return followsLastTitle(adopted) && hasValidSuccession(adopted)
         ? null
         : "more than one history has written to this name";
-  }
-
-  private boolean hasOtherCurrentId(TitleRecord record) {
-    TitleRecord current = edit.findCurrentRecord(name);
-    return current != null
-        && current.hasEqualContent(record)
-        && latest.stream()
-            .noneMatch(each -> each.signed().record().entry().equals(current.entry()));
   }
 
   /** Without write ids only the clocks order two records, which must not end a withdrawal. */
@@ -152,15 +157,17 @@ final class ImportPlan {
         : signed.descendsFrom(own.toUnsigned());
   }
 
-  /** Each of an operator's writes changes the name's last title, so new titles must know that. */
+  /** Each of an operator's writes changes the name's last title, so a new last one must know it. */
   private boolean followsLastTitle(Map<Integer, TitleRecord> adopted) {
     List<StoredRecord> titles = edit.listSuccession(name);
-    if (titles.isEmpty() || adopted.keySet().stream().allMatch(id -> edit.findRecord(id) != null)) {
+    if (titles.isEmpty()
+        || listOutcomes().stream().allMatch(record -> edit.findRecord(record.getId()) != null)) {
       return true;
     }
-    List<String> writeIds = titles.getLast().writeIds();
-    return writeIds.isEmpty()
-        || latest.stream().anyMatch(each -> each.signed().writeIds().contains(writeIds.getLast()));
+    StoredRecord last = titles.getLast();
+    return last.writeIds().isEmpty()
+        ? !last.record().isCurrent() || adopted.containsKey(last.getId())
+        : latest.stream().anyMatch(each -> each.follows(last.writeIds()));
   }
 
   /** A name has one current title, or only deleted ones. */
@@ -171,16 +178,36 @@ final class ImportPlan {
         || records.values().stream().allMatch(record -> record.state() == DELETED);
   }
 
-  /** A deletion stops only the content that it named, since it frees the name. */
+  /** Returns the title that the name had last in each lost history. */
+  private List<TitleRecord> listOutcomes() {
+    return latest.stream()
+        .filter(each -> each.signed().record().deletionEpochSecond() == 0)
+        .filter(each -> pending.stream().noneMatch(other -> isLaterTitle(other, each)))
+        .map(each -> each.signed().record())
+        .toList();
+  }
+
+  /** Returns whether one history has deleted {@code other}, and then published {@code record}. */
+  private static boolean isLaterTitle(DivergedRecord record, DivergedRecord other) {
+    List<String> writeIds = other.signed().writeIds();
+    return other.signed().record().state() == DELETED
+        && record.getEntry().title().id() > other.getEntry().title().id()
+        && (record.follows(writeIds)
+            || !Collections.disjoint(record.followerIds(), other.followerIds()));
+  }
+
   private boolean withdrawsName() {
     TitleRecord current = edit.findCurrentRecord(name);
     return current != null
-        && current.isAvailable()
-        && latest.stream()
-            .map(DivergedRecord::getEffectiveRecord)
-            .anyMatch(record ->
-                (record.isCurrent() && record.state() == WITHDRAWN)
-                    || (isStopped(record) && record.hasEqualContent(current)));
+        && listOutcomes().stream().anyMatch(each -> withdrawsTitle(each, current));
+  }
+
+  /** A withdrawal stops its name. A deletion frees the name, and so stops only its own title. */
+  static boolean withdrawsTitle(TitleRecord lost, TitleRecord own) {
+    return own.isCurrent()
+        && own.isAvailable()
+        && isStopped(lost)
+        && (lost.isCurrent() || lost.entry().equals(own.entry()));
   }
 
   /** The expiry of a replaced title is no operator's decision. */

@@ -139,8 +139,7 @@ class CatalogueMigrationTest {
     server.pollNode(node);
 
     assertThat(node.resolveTitles(DivergenceSelection.ALL, true).getFirst().commands())
-        .contains("sowatch title delete film");
-    assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
+        .containsExactly("sowatch policy withdraw-title film");
   }
 
   private static TrackerNode createNode(int id) {

@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -61,7 +60,7 @@ class CataloguePollTest {
     node.publishTitle("film", 2);
     server.pollNode(node);
     var poll = new CataloguePoll(server.id, server.position, null);
-    var report = new DivergenceReport(server.id, List.copyOf(server.records.values()), Set.of());
+    var report = new DivergenceReport(server.id, List.copyOf(server.records.values()));
     await().until(() -> !stale.store.isFollowingLeader());
 
     assertThatThrownBy(() -> stale.catalogue.readUpdate(poll, signer, "", ""))
@@ -135,7 +134,7 @@ class CataloguePollTest {
       });
       List<Future<?>> writes = new ArrayList<>();
       for (SignedTitleRecord record : node.readSnapshot(signer)) {
-        var report = new DivergenceReport(server.id, List.of(record), Set.of());
+        var report = new DivergenceReport(server.id, List.of(record));
         writes.add(startBlockedCall(() -> target.divergence.recordReport(report, signer)));
         firstCommit.await();
       }

@@ -12,6 +12,7 @@ import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -60,8 +61,9 @@ class DivergenceModelTest {
       for (int step = 0; step < STEP_COUNT; step++) {
         int percentile = random.nextInt(100);
         if (percentile < 50) {
-          List<SignedTitleRecord> before = node.readSnapshot(signer);
+          List<SignedTitleRecord> before = new ArrayList<>(node.readSnapshot(signer));
           writeTitle(random);
+          addWithdrawnLostTitle(before);
           recordHistory(before);
         } else if (percentile < 80) {
           pollNode(followers.get(random.nextInt(followers.size())));
@@ -91,6 +93,22 @@ class DivergenceModelTest {
     } else {
       node.changeState(name, kind == 4 ? TitleRecord.State.AVAILABLE : DELETED);
     }
+  }
+
+  /** A withdrawal of a name that the trackers lack continues its latest reported record. */
+  private void addWithdrawnLostTitle(List<SignedTitleRecord> predecessors) {
+    listPendingRecords().stream()
+        .filter(each -> each.record().isCurrent())
+        .filter(each ->
+            node.catalogue.listRecords().stream()
+                .anyMatch(record -> record.entry().equals(each.record().entry())))
+        .filter(each ->
+            predecessors.stream().noneMatch(old -> old.record().getId() == each.record().getId()))
+        .max(Comparator.comparingLong(each -> each.record().version()))
+        .ifPresent(lost -> {
+          predecessors.add(lost);
+          knownRecords.addAll(getHistory(lost));
+        });
   }
 
   private void pollNode(ModelFollower follower) throws InterruptedException {

@@ -106,6 +106,7 @@ class DivergenceTest {
       throws Exception {
     ControlTable.Page backup = group.table.readAll();
     int titleId = node.publishTitle("film", 1).title().id();
+    ControlTable.Page newerBackup = group.table.readAll();
     loseWrites(server, backup, true);
     server.pollNode(node);
     assertThat(node.catalogue.findDivergedRecord("film", titleId).state()).isEqualTo(AVAILABLE);
@@ -114,9 +115,8 @@ class DivergenceTest {
 
     assertThat(node.catalogue.getUnavailableIds()).containsExactly(titleId);
     assertThat(node.catalogue.getWithdrawalSequences()).containsOnlyKeys("film");
-    assertThat(server.pollNode(node).withdrawnNames()).containsExactly("film");
     if (isLostAgain) {
-      loseWrites(server, backup, true);
+      loseWrites(server, newerBackup, true);
       server.pollNode(node);
     }
     importAll();
@@ -149,12 +149,17 @@ class DivergenceTest {
     assertThat(node.readStates("film")).isEqualTo(isImport ? List.of(WITHDRAWN) : List.of());
   }
 
-  @Test
-  void followerThatWasAheadOfAnImportExtendsIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followerThatWasAheadOfAnImportExtendsIt(boolean isServed) throws Exception {
     ControlTable.Page backup = group.table.readAll();
     node.publishTitle("film", 1);
     other.pollNode(node);
     CatalogueEntry successor = node.publishTitle("film", 2);
+    server.pollNode(node);
+    if (isServed) {
+      node.catalogue.markServed(List.of(TitleRecord.fromEntry(successor)));
+    }
     loseWrites(server, backup, true);
     other.pollNode(node);
     importAll();
@@ -162,7 +167,7 @@ class DivergenceTest {
 
     assertThat(importAll().getFirst().conflicts()).isEmpty();
     assertThat(node.catalogue.findTitle("film")).isEqualTo(successor);
-    assertThat(node.store.getValue(Catalogue.SERVED_PREFIX + successor.title().id())).isNotNull();
+    assertThat(node.catalogue.isServed(successor.title().id())).isEqualTo(isServed);
   }
 
   @ParameterizedTest
@@ -203,7 +208,7 @@ class DivergenceTest {
     CatalogueEntry episode = node.publishTitle("episode", 3);
     for (int start = 0; start < lost.size(); start += 500) {
       var batch = lost.subList(start, Math.min(lost.size(), start + 500));
-      node.divergence.recordReport(new DivergenceReport("server-1", batch, Set.of()), signer);
+      node.divergence.recordReport(new DivergenceReport("server-1", batch), signer);
     }
 
     assertThat(importAll())
@@ -262,7 +267,7 @@ class DivergenceTest {
     List<DivergedTitle> titles = loseDecisionAndPublication(DELETED, 2, false);
 
     assertThat(node.readStates("film")).containsExactly(WITHDRAWN, AVAILABLE);
-    assertThat(titles.getLast().commands()).containsExactly("sowatch title delete film");
+    assertThat(titles.getLast().commands()).containsExactly("sowatch policy withdraw-title film");
   }
 
   @Test
@@ -279,7 +284,7 @@ class DivergenceTest {
     DivergedTitle title = importAll().getFirst();
 
     assertThat(title.followerIds()).containsExactly("server-1", "server-2");
-    assertThat(title.commands()).hasSize(3).contains("sowatch title delete film", UNDO);
+    assertThat(title.commands()).hasSize(2).contains(UNDO);
     assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
   }
 
@@ -292,8 +297,7 @@ class DivergenceTest {
     node.publishTitle("film", 1);
     server.pollNode(node);
 
-    assertThat(importAll().getFirst().commands())
-        .containsExactly("sowatch title delete film", UNDO);
+    assertThat(importAll().getFirst().commands()).containsExactly(UNDO);
     assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
   }
 
@@ -401,11 +405,76 @@ class DivergenceTest {
     CatalogueEntry entry = MockControlGroup.createRegistration("series", 2).createEntry(1_000_000);
     var publication = new SignedTitleRecord(TitleRecord.fromEntry(entry), "", List.of("last"));
     node.divergence.recordReport(
-        new DivergenceReport("server-1", List.of(deletion, publication), Set.of()), signer);
+        new DivergenceReport("server-1", List.of(deletion, publication)), signer);
 
     assertThat(importAll()).allMatch(title -> title.conflicts().getFirst().contains("no key"));
     assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
     assertThat(node.publishTitle("series", 3).title().id()).isOne();
+  }
+
+  @Test
+  void withdrawalOfALostNameOutlastsADiscardAndStopsTitlesThatAreReportedLater() throws Exception {
+    ControlTable.Page backup = group.table.readAll();
+    node.publishTitle("film", 1);
+    server.pollNode(node);
+    CatalogueEntry successor = node.publishTitle("film", 2);
+    loseWrites(other, backup, true);
+    server.pollNode(node);
+    node.changeState("film", WITHDRAWN);
+    node.resolveTitles(DivergenceSelection.ALL, false);
+
+    other.pollNode(node);
+
+    assertThat(server.pollNode(node).withdrawnEntries()).containsExactly(successor);
+    assertThat(node.catalogue.getUnavailableIds()).containsExactlyInAnyOrder(0, 1);
+    importAll();
+    assertThat(node.readStates("film")).containsOnly(WITHDRAWN);
+  }
+
+  @Test
+  void titleThatIsNotAdoptedGetsNoLists() throws Exception {
+    node.publishTitle("film", 1);
+    ControlTable.Page backup = group.table.readAll();
+    node.publishTitle("film", 2);
+    loseWrites(server, backup, true);
+    server.pollNode(node);
+    assertThat(node.catalogue.getUnavailableIds()).isEmpty();
+
+    node.resolveTitles(DivergenceSelection.ALL, false);
+
+    assertThat(node.catalogue.getUnavailableIds()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void deletionThatItsHistoryHasFollowedByAPublicationStopsNothing(int digit) throws Exception {
+    ControlTable.Page backup = group.table.readAll();
+    node.publishTitle("film", digit);
+    node.changeState("film", DELETED);
+    node.publishTitle("film", 1);
+    loseWrites(server, backup, true);
+    node.publishTitle("film", 1);
+    server.pollNode(node);
+
+    assertThat(importAll().getFirst().commands()).isEmpty();
+    assertThat(node.readStates("film")).containsExactly(AVAILABLE);
+  }
+
+  @Test
+  void lostWithdrawalIsNamedAndThenBindsAnEquivalentName() throws Exception {
+    String composed = "caf\u00e9";
+    ControlTable.Page backup = group.table.readAll();
+    node.publishTitle("cafe\u0301", 1);
+    node.changeState("cafe\u0301", WITHDRAWN);
+    loseWrites(server, backup, true);
+    node.publishTitle(composed, 1);
+    server.pollNode(node);
+    assertThat(node.divergence.findReportedWithdrawals().get(composed)).containsExactly(server.id);
+
+    assertThat(importAll().getFirst().enforcingCommand()).contains("withdraw-title", composed);
+    assertThat(node.catalogue.listRecords())
+        .extracting(TitleRecord::state)
+        .containsExactly(WITHDRAWN);
   }
 
   @Test

@@ -7,17 +7,14 @@ import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.protocol.auth.DocumentSigner;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** The protocol of a server or an account service, without its threads and files. */
 final class ModelFollower {
   final String id;
   final Map<Integer, SignedTitleRecord> records = new TreeMap<>();
-  final Set<String> withdrawnNames = new HashSet<>();
   List<SignedTitleRecord> divergedRecords = new ArrayList<>();
   CataloguePosition position;
   private final DocumentSigner signer;
@@ -38,18 +35,15 @@ final class ModelFollower {
     }
     update.records().forEach(signed -> records.put(signed.record().getId(), signed));
     position = update.position();
-    withdrawnNames.addAll(update.withdrawnNames());
     divergedRecords.removeIf(own -> records.values().stream().anyMatch(each -> each.includes(own)));
     if (!divergedRecords.isEmpty()) {
-      var report = new DivergenceReport(id, divergedRecords, withdrawnNames);
+      var report = new DivergenceReport(id, divergedRecords);
       divergedRecords =
           new ArrayList<>(
               node.divergence.recordReport(report, signer).stream()
                   .map(divergedRecords::get)
                   .toList());
     }
-    withdrawnNames.retainAll(
-        divergedRecords.stream().map(signed -> signed.record().entry().name()).toList());
     return update;
   }
 }
