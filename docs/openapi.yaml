@@ -288,6 +288,18 @@ paths:
           description: OK
           content: {application/json: {schema: {type: boolean}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/changes:
+    get:
+      summary: Only for servers and account services of release dc6fd203, during an upgrade.
+      deprecated: true
+      x-access: account
+      parameters:
+        - {name: after, in: query, required: true, schema: {type: integer}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object, additionalProperties: true}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/catalogue/versions:
     post:
       summary: Return versions that the trackers have lost, so that they exceed them. Returns whether the signature is valid.
@@ -928,7 +940,7 @@ components:
   securitySchemes:
     credential: {type: http, scheme: bearer, description: The output of `sowatch token`.}
   parameters:
-    RequestId: {name: Sowatch-Request-Id, in: header, required: true, description: 'New for each write, and the same in its retries.', schema: {type: string, pattern: '^[A-Za-z0-9_-]{1,64}$'}}
+    RequestId: {name: Sowatch-Request-Id, in: header, required: true, description: 'New for each write, and the same in its retries. Another request with a recent id gets 409.', schema: {type: string, pattern: '^[A-Za-z0-9_-]{1,64}$'}}
     BaseRevision: {name: Sowatch-Base-Revision, in: header, required: true, description: 'From /v1/revision, /v1/recovery/revision or /v1/founding/revision.', schema: {type: integer}}
   responses:
     Error:
@@ -936,7 +948,7 @@ components:
         400 for bad input, 401 without a valid credential, 403 for the wrong role, 404 for an unknown name,
         409 for a conflict with another write, 428 for a write without its two headers,
         and 503 if another tracker or a later attempt may succeed.
-      content: {application/json: {schema: {type: object, properties: {error: {type: string}, code: {enum: [write_headers_required, already_initialized, other_founding]}}}}}
+      content: {application/json: {schema: {type: object, properties: {error: {type: string}, code: {enum: [write_headers_required, request_id_reused, already_initialized, other_founding]}}}}}
   schemas:
     Registration:
       type: object

@@ -34,6 +34,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -58,6 +60,7 @@ public final class HttpCall {
   private final InetSocketAddress remoteAddress;
   private final boolean isSecure;
   private final RequestBody requestBody;
+  private final CheckedInputStream checkedBody;
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
   private String rawQuery = "";
   private Map<String, String> pathParameters = Map.of();
@@ -70,6 +73,7 @@ public final class HttpCall {
     remoteAddress = (InetSocketAddress) connection.channel.remoteAddress();
     isSecure = connection.channel.pipeline().first() instanceof SslHandler;
     requestBody = new RequestBody(connection);
+    checkedBody = new CheckedInputStream(requestBody, new CRC32C());
   }
 
   public String getMethod() {
@@ -88,7 +92,12 @@ public final class HttpCall {
   }
 
   public InputStream getRequestBody() {
-    return requestBody;
+    return checkedBody;
+  }
+
+  /** Returns the checksum of the part of the body that the handler has read. */
+  public long getBodyChecksum() {
+    return checkedBody.getChecksum().getValue();
   }
 
   public InetSocketAddress getRemoteAddress() {
@@ -186,7 +195,7 @@ public final class HttpCall {
 
   /** Parses a request body of up to 1 MiB. */
   public <T> T readJson(Class<T> type) throws IOException {
-    byte[] body = requestBody.readNBytes(MAX_JSON_BYTES + 1);
+    byte[] body = checkedBody.readNBytes(MAX_JSON_BYTES + 1);
     if (body.length > MAX_JSON_BYTES) {
       throw new HttpError(413, "the request body exceeds " + MAX_JSON_BYTES + " bytes");
     }

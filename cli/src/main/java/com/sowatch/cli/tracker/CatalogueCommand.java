@@ -75,7 +75,7 @@ public final class CatalogueCommand {
         options.followerId = "file-" + file.getFileName();
         client.reportDivergedRecords(
             options.followerId,
-            readRecords(file).stream()
+            readRecords(file, client.getStatus().clusterId()).stream()
                 .filter(each ->
                     options.names.isEmpty()
                         || options.names.stream()
@@ -112,9 +112,10 @@ public final class CatalogueCommand {
     }
   }
 
-  private static List<SignedTitleRecord> readRecords(Path file) throws IOException {
+  private static List<SignedTitleRecord> readRecords(Path file, String clusterId)
+      throws IOException {
     try {
-      return CatalogueFile.readRecords(file);
+      return CatalogueFile.readRecords(file, clusterId);
     } catch (FileSystemException e) {
       throw e;
     } catch (IOException e) {

@@ -294,7 +294,7 @@ class LostHistoryTest {
   private static boolean hasWithdrawal(Path drillDirectory, String name) throws IOException {
     Path file = CatalogueFile.resolvePath(drillDirectory, 2);
     return Files.exists(file)
-        && CatalogueFile.readRecords(file).stream()
+        && CatalogueFile.readRecords(file, "sowatch").stream()
             .map(SignedTitleRecord::record)
             .anyMatch(record ->
                 record.entry().name().equals(name)

@@ -133,7 +133,7 @@ class CertificateValidityTest {
   /** The client of commands, servers, the account service and trackers. */
   private static int requestValue(URI url, Path trustFile) throws IOException {
     try (var client = new AdminClient(new AdminSettings(List.of(url), trustFile), () -> "secret")) {
-      return client.sendJson("POST", "/v1/credentials", List.of(), Integer.class);
+      return client.sendUnguardedJson("POST", "/v1/credentials", List.of(), Integer.class);
     }
   }
 

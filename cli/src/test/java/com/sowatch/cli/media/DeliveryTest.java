@@ -193,7 +193,7 @@ class DeliveryTest {
     assertThat(publishFile(Files.writeString(file, ""))).contains("at least one byte");
     assertThat(publishFile(stateDirectory.resolve("missing"))).contains("no such file");
     assertThat(delivery.getContentDirectory().toFile().list())
-        .allMatch(name -> name.endsWith(".title") || name.startsWith(".catalogue-"));
+        .allMatch(name -> name.matches("\\d+\\.title|\\.catalogue-.*|\\.tls-backup-\\d+"));
   }
 
   @Test

@@ -181,6 +181,41 @@ class AdminWriteTest {
         .isEqualTo(4);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          PUT /v1/policy/server-price | {"server_price": 3} | PUT | {"server_price": 4}
+          PUT /v1/policy/withdrawn-titles/film | {} | DELETE | {}
+          POST /v1/maps?costs=patch | {"cost-map": {"p0": {"p1": 3}}} | POST | {"cost-map": {"p0": {"p1": 4}}}
+          """)
+  void otherRequestWithAUsedIdIsRefusedAndARetryIsNot(
+      String route, String body, String otherMethod, String otherBody) throws IOException {
+    MapWriteTest.pushMaps(new MapClient(single.client), 50, false);
+    String path = route.split(" ")[1];
+    var headers = single.client.fetchGuardHeaders("/v1/revision");
+    var first =
+        headers.andThen(
+            request -> request.method(route.split(" ")[0], BodyPublishers.ofString(body)));
+    single.client.sendRequest(path, first).body().close();
+    var other =
+        headers.andThen(request -> request.method(otherMethod, BodyPublishers.ofString(otherBody)));
+    String newBase = single.client.getJson("/v1/revision", Long.class).toString();
+
+    for (var each :
+        List.of(
+            other,
+            other.andThen(
+                request -> request.setHeader(AdminClient.BASE_REVISION_HEADER, newBase)))) {
+      assertThatIOException()
+          .isThrownBy(() -> single.client.sendRequest(path, each))
+          .withMessageContaining("use a new id for each write");
+    }
+    single.client.sendRequest(path, first).body().close();
+    single.runner.runCommand("policy", "withdraw-title", "film", "--undo");
+  }
+
   @Test
   void concurrentWritesToOneSubjectAllSucceed() throws Exception {
     List<Callable<JsonNode>> writes =

@@ -332,6 +332,7 @@ class OpenApiTest {
         "GET /v1/recovery/revision",
         "GET /v1/join-rates",
         "GET /v1/traffic",
+        "GET /v1/catalogue/changes?after=0",
         "PUT /v1/backup/confirmation",
         "GET /v1/directory");
     callRoute("POST /v1/join-rates", "{'service_id':1,'rates_by_shard_id':{'0':5}}");

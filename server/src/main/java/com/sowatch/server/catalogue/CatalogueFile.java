@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The format of a follower's records on disk. */
@@ -64,12 +63,23 @@ public final class CatalogueFile {
     return contentDirectory.resolve(NAME_FORMAT.formatted(serverId));
   }
 
-  /** Returns the followed and the diverged records of a file of any release. */
-  public static List<SignedTitleRecord> readRecords(Path file) throws IOException {
+  /**
+   * Returns the followed and the diverged records of {@code clusterId} in a file of any release.
+   * Throws {@link IllegalArgumentException} if the file has only another cluster's.
+   */
+  public static List<SignedTitleRecord> readRecords(Path file, String clusterId)
+      throws IOException {
     Content content = createCopy(file).readOrThrow();
-    return Stream.concat(
-            content.records().stream(), new CatalogueCopy(content).getDivergedRecords().stream())
-        .toList();
+    boolean isOwn = content.clusterId() == null || content.clusterId().equals(clusterId);
+    List<SignedTitleRecord> records = new ArrayList<>(isOwn ? content.records() : List.of());
+    content.inactiveRecords().stream()
+        .filter(inactive -> inactive.clusterId() == null ? isOwn : inactive.belongsTo(clusterId))
+        .forEach(inactive -> records.add(inactive.signed()));
+    if (!isOwn && records.isEmpty()) {
+      throw new IllegalArgumentException(
+          "%s is of cluster_id %s; expected %s".formatted(file, content.clusterId(), clusterId));
+    }
+    return records;
   }
 
   /** Returns the record of the highest id that a server has stored in {@code contentDirectory}. */

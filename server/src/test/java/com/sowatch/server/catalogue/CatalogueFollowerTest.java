@@ -1,6 +1,7 @@
 package com.sowatch.server.catalogue;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
@@ -85,9 +86,12 @@ class CatalogueFollowerTest {
       Files.createDirectory(directory);
     }
 
-    assertThat(CatalogueFile.readRecords(directory.resolve("copy")))
+    assertThat(CatalogueFile.readRecords(directory.resolve("copy"), "production"))
         .extracting(SignedTitleRecord::record)
         .containsExactly(AVAILABLE);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> CatalogueFile.readRecords(directory.resolve("copy"), "drill"))
+        .withMessageContaining("is of cluster_id production");
   }
 
   @Test

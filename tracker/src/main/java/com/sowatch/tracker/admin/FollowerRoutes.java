@@ -20,6 +20,7 @@ import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.Divergence;
 import com.sowatch.tracker.control.LostVersions;
+import com.sowatch.tracker.control.PreviousReleasePoll;
 import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.time.Instant;
@@ -81,6 +82,16 @@ public final class FollowerRoutes {
         call -> catalogue.reserveIds(call.readJson(SignedTitleRecord.class), createSigner()));
     addJsonRoute(
         http, "GET", "/v1/catalogue/divergence", Access.OPERATOR, _ -> divergence.listTitles());
+    addJsonRoute(
+        http,
+        "GET",
+        "/v1/catalogue/changes",
+        Access.ACCOUNT,
+        call -> {
+          String text = String.valueOf(call.getQueryParameter("after"));
+          long revision = Routes.parseNumber("after", text, 0, Long.MAX_VALUE - 1);
+          return PreviousReleasePoll.readPage(store, revision, createSigner(), clusterId);
+        });
     addResolutionRoute(http, "/v1/catalogue/import", true);
     addResolutionRoute(http, "/v1/catalogue/discard", false);
     Routes.addReadRoute(

@@ -4,6 +4,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.http.HttpError;
@@ -93,12 +94,17 @@ final class CatalogueEdit {
   }
 
   boolean hasClaimedName(WriteGuard guard, String name) {
-    return guard.hasClaimed(draft, SUBJECT_PREFIX + name);
+    return guard.hasClaimed(draft, formatSubject(name));
   }
 
   /** See {@link ControlStore.Draft#claimSubject}. */
   void claimName(WriteGuard guard, String name) {
-    draft.claimSubject(guard, SUBJECT_PREFIX + name);
+    draft.claimSubject(guard, formatSubject(name));
+  }
+
+  /** Equivalent names are one subject, also while no record shows their stored spelling. */
+  private static String formatSubject(String name) {
+    return SUBJECT_PREFIX + TitleNames.normalizeName(name);
   }
 
   @Nullable StoredRecord findRecord(int titleId) {

@@ -2,6 +2,7 @@ package com.sowatch.tracker.control;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.ReplicationHost;
@@ -20,9 +21,9 @@ final class ControlServer {
   static final NodeRpc.Method<FetchRequest, FetchResponse> FETCH =
       new NodeRpc.Method<>(
           "control.fetch", FetchRequest.class, FetchResponse.class, Duration.ofMillis(2_500));
-  static final NodeRpc.Method<Transaction, Boolean> COMMIT =
+  static final NodeRpc.Method<CommitRequest, Boolean> COMMIT =
       new NodeRpc.Method<>(
-          "control.commit", Transaction.class, Boolean.class, Duration.ofSeconds(3));
+          "control.commit", CommitRequest.class, Boolean.class, Duration.ofSeconds(3));
 
   private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
   private static final int PAGE_CHAR_COUNT = 256 << 10;
@@ -33,6 +34,11 @@ final class ControlServer {
       new AtomicReference<>(new CompletableFuture<>());
   private volatile @Nullable Voter voter;
   private volatile @Nullable ReplicationHost guardedHost;
+
+  /**
+   * {@code featureVersion} is the sender's; null from dc6fd203, which sends only the transaction.
+   */
+  record CommitRequest(@JsonUnwrapped Transaction transaction, @Nullable Integer featureVersion) {}
 
   /** With {@code waitsForChange}, a leader that has nothing new holds the request for a while. */
   record FetchRequest(long afterRevision, boolean waitsForChange) {}
@@ -58,6 +64,12 @@ final class ControlServer {
     this.copy = copy;
     rpc.registerHandler(FETCH, this::handleFetch);
     rpc.registerHandler(COMMIT, this::handleCommit);
+  }
+
+  /** Returns whether the leader {@code nodeId} has applied {@code transaction}. */
+  static boolean sendCommit(NodeRpc rpc, int nodeId, Transaction transaction)
+      throws InterruptedException {
+    return rpc.callNode(nodeId, COMMIT, new CommitRequest(transaction, FeatureVersion.CURRENT));
   }
 
   /** Makes {@code host} refuse the nodes of another founding, once this node knows its own. */
@@ -165,10 +177,18 @@ final class ControlServer {
     return FetchResponse.fromTable(true, table, request.afterRevision);
   }
 
-  private boolean handleCommit(Transaction transaction) throws InterruptedException {
+  private boolean handleCommit(CommitRequest request) throws InterruptedException {
     Voter current = voter;
     if (current == null || !current.isOpen()) {
       throw new ReplicationException("not the leader of the control group");
+    }
+    Transaction transaction = request.transaction;
+    // Such a tracker writes records without their history, so no follower would get them.
+    if (request.featureVersion == null) {
+      if (current.machine.getTable().getEntry(FeatureVersion.KEY).revision() > 0) {
+        throw new ReplicationException("the cluster has been upgraded; upgrade this tracker too");
+      }
+      transaction = transaction.withExpectedRevision(FeatureVersion.KEY, 0);
     }
     return NodeRpc.awaitResult(
         current.machine.proposeTransaction(current.replica, current.openTerm, transaction));

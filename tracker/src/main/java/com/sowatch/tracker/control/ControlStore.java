@@ -171,7 +171,7 @@ public final class ControlStore implements AutoCloseable {
           var transaction =
               new Transaction(
                   draft.expectedRevisions, draft.writes, draft.minEpoch != null, draft.minEpoch);
-          boolean isApplied = rpc.callNode(nodeId, ControlServer.COMMIT, transaction);
+          boolean isApplied = ControlServer.sendCommit(rpc, nodeId, transaction);
           isCommitted = fetchChanges(nodeId, false) && isApplied;
         } catch (ReplicationException e) {
           cause = String.valueOf(e.getMessage());
@@ -334,7 +334,7 @@ public final class ControlStore implements AutoCloseable {
         barrier.startAttempt();
         long startNs = System.nanoTime();
         int nodeId = chooseContact();
-        rpc.callNode(nodeId, ControlServer.COMMIT, new Transaction(Map.of(), Map.of()));
+        ControlServer.sendCommit(rpc, nodeId, new Transaction(Map.of(), Map.of()));
         if (fetchChanges(nodeId, false)) {
           confirmationNs = startNs;
           barrier.confirmAttempt();

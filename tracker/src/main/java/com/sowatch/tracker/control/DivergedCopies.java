@@ -54,7 +54,7 @@ public final class DivergedCopies {
       return;
     }
     // Only a commit proves leadership.
-    rpc.callNode(leaderId, ControlServer.COMMIT, new Transaction(Map.of(), Map.of()));
+    ControlServer.sendCommit(rpc, leaderId, new Transaction(Map.of(), Map.of()));
     ControlTable table = ControlRecovery.fetchCopy(rpc, leaderId);
     if (table.getRevision() >= own.revision() && !own.divergesFrom(TermHistory.fromTable(table))) {
       return;
@@ -66,7 +66,7 @@ public final class DivergedCopies {
       throw new ReplicationException("cannot save the diverged copy in " + directory + ": " + e, e);
     }
     LOG.error("the control group has lost writes that this tracker had; they are in {}", directory);
-    if (!rpc.callNode(leaderId, ControlServer.COMMIT, planEpoch(table))) {
+    if (!ControlServer.sendCommit(rpc, leaderId, planEpoch(table))) {
       throw new ReplicationException("the layout has changed");
     }
     savedPosition = own.getPosition();

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.control;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,12 @@ record Transaction(
 
   Transaction(Map<String, Long> expectedRevisions, Map<String, @Nullable String> writes) {
     this(expectedRevisions, writes, false, null);
+  }
+
+  Transaction withExpectedRevision(String key, long revision) {
+    Map<String, Long> revisions = new HashMap<>(expectedRevisions);
+    revisions.put(key, revision);
+    return new Transaction(revisions, writes, startsEpoch, minEpoch);
   }
 
   static Transaction createEpochStart(long minEpoch) {

@@ -7,7 +7,11 @@ import com.sowatch.protocol.Json;
 import com.sowatch.replication.ReplicationException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one admin request take effect at most once, and never after a later write to the same
@@ -17,25 +21,38 @@ import java.util.stream.Stream;
  */
 public final class WriteGuard {
   public static final String BASE_PATH = "/v1/revision";
+  public static final String REUSED_ID_CODE = "request_id_reused";
 
   static final String KEY_PREFIX = "guards/";
   private static final int RETAINED_ID_COUNT = 8;
 
   private final String requestId;
   private final long baseRevision;
+
+  /** The base, the method and the target, which a retry repeats. */
+  private final String description;
+
+  private final LongSupplier bodyChecksum;
   private boolean mayHaveCommitted;
 
-  /** A request that wrote a subject's key, and the key's previous revision. */
-  private record Claim(String requestId, long previousRevision) {}
+  /**
+   * A request that wrote a subject's key, and the key's previous revision.
+   *
+   * @param fingerprint tells a retry from another request with its id; null from dc6fd203
+   */
+  private record Claim(String requestId, long previousRevision, @Nullable Long fingerprint) {}
 
-  private WriteGuard(String requestId, long baseRevision) {
+  private WriteGuard(
+      String requestId, long baseRevision, String description, LongSupplier bodyChecksum) {
     this.requestId = requestId;
     this.baseRevision = baseRevision;
+    this.description = description;
+    this.bodyChecksum = bodyChecksum;
   }
 
   /** Returns the guard of a request that was sent at {@code baseRevision}. */
   public static WriteGuard fromBase(String requestId, long baseRevision) {
-    return new WriteGuard(requestId, baseRevision);
+    return new WriteGuard(requestId, baseRevision, "", () -> 0);
   }
 
   /** Returns the number that a client sends as its base, after waiting as a write does. */
@@ -59,11 +76,7 @@ public final class WriteGuard {
   /** Like {@link #fromCall}, also during an upgrade, which may need a tracker's removal. */
   public static WriteGuard fromMembershipCall(HttpCall call, ControlStore store)
       throws HttpError, InterruptedException {
-    return fromHeaders(WriteHeaders.fromCall(call, BASE_PATH), store);
-  }
-
-  static WriteGuard fromHeaders(WriteHeaders headers, ControlStore store)
-      throws HttpError, InterruptedException {
+    WriteHeaders headers = WriteHeaders.fromCall(call, BASE_PATH);
     Long revision = TermHistory.fromTable(store.getCopy()).findRevision(headers.base());
     if (revision == null) {
       store.readLatestRevision();
@@ -76,17 +89,34 @@ public final class WriteGuard {
                   + " the write with a new number from GET %s if it still applies")
               .formatted(AdminClient.BASE_REVISION_HEADER, headers.base(), BASE_PATH));
     }
-    return fromBase(headers.requestId(), revision);
+    String description = headers.base() + " " + call.getMethod() + " " + call.getRequestTarget();
+    return new WriteGuard(headers.requestId(), revision, description, call::getBodyChecksum);
   }
 
   public String getRequestId() {
     return requestId;
   }
 
+  /** Returns a number that only this request and its retries have, whatever their bodies. */
+  public long hashRequest() {
+    return TermHistory.hashText(requestId + " " + description);
+  }
+
+  /**
+   * Throws if another request with this id has claimed {@code subject}. It is for a handler that
+   * finds an earlier result before it has read the body.
+   *
+   * @param table returns the current entries whose keys have a prefix
+   */
+  public void checkRetry(Function<String, Map<String, String>> table, String subject) {
+    String key = KEY_PREFIX + subject;
+    var _ = parseClaims(table.apply(key).get(key)).stream().anyMatch(this::isOwnClaim);
+  }
+
   /** See {@link ControlStore.Draft#claimSubject}. */
   boolean claimSubject(ControlStore.Draft draft, String subject) {
     ControlTable.Entry entry = draft.getEntry(KEY_PREFIX + subject);
-    List<Claim> claims = parseClaims(entry);
+    List<Claim> claims = parseClaims(entry.value());
     if (claims.stream().anyMatch(this::isOwnClaim)) {
       return false;
     }
@@ -102,7 +132,9 @@ public final class WriteGuard {
       draft.putGuardValue(
           entry.key(),
           Json.toText(
-              Stream.concat(Stream.of(new Claim(requestId, entry.revision())), claims.stream())
+              Stream.concat(
+                      Stream.of(new Claim(requestId, entry.revision(), computeFingerprint())),
+                      claims.stream())
                   .limit(RETAINED_ID_COUNT)
                   .toList()));
       int separatorIndex = subject.indexOf('/');
@@ -127,7 +159,7 @@ public final class WriteGuard {
   }
 
   boolean hasClaimed(ControlStore.Draft draft, String subject) {
-    return parseClaims(draft.getEntry(KEY_PREFIX + subject)).stream().anyMatch(this::isOwnClaim);
+    return parseClaims(draft.getValue(KEY_PREFIX + subject)).stream().anyMatch(this::isOwnClaim);
   }
 
   private boolean checkRevision(
@@ -139,15 +171,29 @@ public final class WriteGuard {
     return revision <= baseRevision;
   }
 
+  /** Throws if the claim has this id and is of another request, which would pass for a retry. */
   private boolean isOwnClaim(Claim claim) {
-    return claim.requestId.equals(requestId);
+    if (!claim.requestId.equals(requestId)) {
+      return false;
+    }
+    if (claim.fingerprint != null && claim.fingerprint != computeFingerprint()) {
+      throw new UncheckedIOException(
+          new HttpError(
+                  409,
+                  "an earlier write had the %s %s; use a new id for each write, and repeat one only with the same base and body"
+                      .formatted(AdminClient.REQUEST_ID_HEADER, requestId))
+              .withCode(REUSED_ID_CODE));
+    }
+    return true;
+  }
+
+  private long computeFingerprint() {
+    return TermHistory.hashText(description + " " + bodyChecksum.getAsLong());
   }
 
   /** Returns the newest first. */
-  private static List<Claim> parseClaims(ControlTable.Entry entry) {
-    return entry.value() == null
-        ? List.of()
-        : List.of(Json.MAPPER.readValue(entry.value(), Claim[].class));
+  private static List<Claim> parseClaims(@Nullable String text) {
+    return text == null ? List.of() : List.of(Json.MAPPER.readValue(text, Claim[].class));
   }
 
   private static UncheckedIOException describeConflict(String subject, boolean isUncommitted) {

@@ -23,7 +23,6 @@ import com.sowatch.http.HttpService;
 import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -172,7 +171,11 @@ record AdminRoutes(
           "dry_run",
           "max_dropped_percent");
       String sourceName = getSourceName(call);
-      MapUpdater.DraftEditor editor = draft -> readDocuments(call, body, draft);
+      MapUpdater.DraftEditor editor =
+          draft -> {
+            readDocuments(call, body, draft);
+            discardBody(body);
+          };
       Long version = findNumber(call, "as_version");
       checkArgument(
           version == null || sourceName.equals(MapSources.OPERATOR), "as_version excludes isp");
@@ -188,18 +191,25 @@ record AdminRoutes(
         call.sendJson(updater.previewPush(findNumber(call, "if_version"), sourceName, editor));
       } else {
         MapUpdater.Request request = readRequest(call, "push " + sourceName);
-        call.sendJson(
+        VersionInfo result =
             version == null
                 ? updater.pushMaps(request, sourceName, editor)
-                : updater.restoreMaps(request, version, editor));
+                : updater.restoreMaps(request, version, editor);
+        // A retry gets its result without a read of the body, which is part of its identity.
+        discardBody(body);
+        request.guard().checkRetry(cluster::readLocalValues, "maps/" + sourceName);
+        call.sendJson(result);
       }
     } catch (IllegalArgumentException | HttpError e) {
       call.sendError(e);
     }
     // Many clients read the response only once they have sent the whole body.
     call.getResponseBody().flush();
-    ByteStreams.limit(body, JsonInput.MAX_DOCUMENT_LENGTH)
-        .transferTo(OutputStream.nullOutputStream());
+    discardBody(body);
+  }
+
+  private static void discardBody(InputStream body) throws IOException {
+    ByteStreams.exhaust(ByteStreams.limit(body, JsonInput.MAX_DOCUMENT_LENGTH));
   }
 
   private static void readDocuments(HttpCall call, InputStream body, MapDraft draft)
@@ -312,8 +322,7 @@ record AdminRoutes(
     WriteGuard guard = cluster.createGuard(call);
     String message = call.getQueryParameter("message");
     return new MapUpdater.Request(
-        Objects.requireNonNullElse(
-            findNumber(call, "request_id"), RequestResults.deriveRequestId(guard)),
+        Objects.requireNonNullElse(findNumber(call, "request_id"), guard.hashRequest()),
         guard,
         findNumber(call, "if_version"),
         message == null ? action : action + ": " + AltoException.sanitizeText(message));

@@ -25,6 +25,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The map subsystem of one tracker. All its work runs on its own threads. */
 public final class MapService implements AutoCloseable {
@@ -163,7 +164,9 @@ public final class MapService implements AutoCloseable {
     String key = ControlMapCluster.RENUMBERING_KEY;
     if (!cluster.isControlLeader()
         || !cluster.readLocalValues(key).containsKey(key)
-        || !cluster.readLocalValues(MapPublisher.HEAD_KEY).containsKey(MapPublisher.HEAD_KEY)
+        // Without maps, an empty version is needed only if viewers have seen a lost one.
+        || Stream.of(MapPublisher.HEAD_KEY, LostVersions.MAP_VERSION_KEY)
+            .allMatch(each -> cluster.readLocalValues(each).isEmpty())
         || cluster.readLatestValue(key) == null) {
       return;
     }

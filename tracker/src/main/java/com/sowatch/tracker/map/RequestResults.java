@@ -1,8 +1,6 @@
 package com.sowatch.tracker.map;
 
-import com.google.common.hash.Hashing;
 import com.sowatch.protocol.Json;
-import com.sowatch.tracker.control.WriteGuard;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -28,10 +26,5 @@ record RequestResults(MapCluster cluster) {
     int index = Integer.parseInt(Objects.requireNonNullElse(table.getValue(NEXT_INDEX_KEY), "0"));
     table.putValue(RESULT_PREFIX + index, info.requestId() + " " + Json.toText(info));
     table.putValue(NEXT_INDEX_KEY, Integer.toString((index + 1) % RETAINED_COUNT));
-  }
-
-  /** Returns the id of a request that has no {@code request_id}. */
-  static long deriveRequestId(WriteGuard guard) {
-    return Hashing.sha256().hashUnencodedChars(guard.getRequestId()).asLong() & Long.MAX_VALUE;
   }
 }

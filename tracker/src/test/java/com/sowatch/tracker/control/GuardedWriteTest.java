@@ -114,6 +114,15 @@ class GuardedWriteTest {
   }
 
   @Test
+  void lateRegistrationOfAnEquivalentNameDoesNotReverseADeletion() throws Exception {
+    WriteGuard abandoned = node.createGuard();
+    node.publishTitle("caf\u00e9", 1);
+    node.changeState("caf\u00e9", DELETED);
+
+    assertConflict(() -> node.publishTitle(abandoned, "cafe\u0301", 1), true);
+  }
+
+  @Test
   void writesToOtherSubjectsDoNotConflict() throws Exception {
     WriteGuard guard = node.createGuard();
     node.publishTitle("series", 1);
