@@ -1002,7 +1002,7 @@ components:
         is_snapshot: {type: boolean, description: 'On the first page, whether the pages have the whole catalogue.'}
         is_current: {type: boolean, description: False if this tracker is cut off from the control leader.}
         is_diverged: {type: boolean}
-        resolution_id: {type: string, description: Changes with each import or discard.}
+        resolution_id: {type: string, description: 'Changes with each import, discard and restore.'}
         withdrawn_entries: {type: array, items: {$ref: '#/components/schemas/CatalogueEntry'}, description: The titles outside the catalogue whose names it has withdrawn or deleted.}
         key_id: {type: integer}
         cluster_id: {type: string}

@@ -209,6 +209,40 @@ class DivergedCatalogueTest {
   }
 
   @Test
+  void followerThatLacksAReportedWithdrawalIsNamedUntilItIsRepeated() throws Exception {
+    publishTitle("film", "film");
+    Path backup = createBackup();
+    single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
+    var lostRecords = single.client.pollCatalogue("server-9", null).records();
+    single.restoreBackup(backup);
+    startServer();
+    single.client.reportDivergedRecords("server-9", lostRecords);
+
+    await().atMost(TIMEOUT).until(this::listUnconfirmedIds, List.of("server-1")::equals);
+    assertThat(single.runner.runCommand("catalogue", "diff"))
+        .contains("run `sowatch policy withdraw-title film`");
+    single.runner.runCommand("policy", "withdraw-title", "film", "--wait=60");
+    assertThat(listUnconfirmedIds()).isEmpty();
+  }
+
+  @Test
+  void publicationSkipsTheIdsOfAStoppedServersDivergedTitles() throws Exception {
+    publishTitle("film", "film");
+    try (var _ = startServer()) {
+      await().atMost(TIMEOUT).until(() -> CatalogueFile.findHighestRecord(content).isPresent());
+      single.emptyDisk();
+      single.foundCluster();
+      single.awaitDivergence("film");
+    }
+    single.emptyDisk();
+    single.foundCluster();
+
+    publishTitle("series", "series");
+
+    assertThat(single.client.getTitle("series").title().id()).isPositive();
+  }
+
+  @Test
   void silentFollowersAreNamedUntilTheyConfirmOrAreForgotten() throws Exception {
     publishTitle("film", "film");
     publishTitle("series", "series");

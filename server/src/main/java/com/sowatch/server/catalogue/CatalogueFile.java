@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The format of a follower's records on disk. */
@@ -91,7 +92,11 @@ public final class CatalogueFile {
       for (Path path : paths) {
         Content content = createCopy(path).readContent();
         if (content != null) {
-          content.records().stream().max(byId).ifPresent(highestRecords::add);
+          Stream.concat(
+                  content.records().stream(),
+                  content.inactiveRecords().stream().map(InactiveRecord::signed))
+              .max(byId)
+              .ifPresent(highestRecords::add);
         }
       }
     }

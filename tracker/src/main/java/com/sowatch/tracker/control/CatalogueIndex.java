@@ -232,7 +232,7 @@ final class CatalogueIndex {
         records.size() < maxRecordCount,
         Json.MAPPER.readValue(headText, CataloguePosition.class),
         !divergence.listPendingRecords().isEmpty(),
-        historyValues.getOrDefault(RESOLUTION_ID_KEY, ""),
+        ControlTable.getEpoch(revision) + "-" + historyValues.getOrDefault(RESOLUTION_ID_KEY, ""),
         getStoppedTitles().withdrawnEntries());
   }
 
@@ -273,7 +273,7 @@ final class CatalogueIndex {
       String key = entry.key();
       String value = entry.value();
       if (key.startsWith(DivergedRecord.KEY_PREFIX)) {
-        divergence.applyEntry(entry, names);
+        divergence.applyEntry(entry, ControlTable.getEpoch(page.endRevision()), names);
         unavailableIdsCopy = null;
         stoppedTitles = null;
       } else if (value != null && key.startsWith(RECORD_PREFIX)) {

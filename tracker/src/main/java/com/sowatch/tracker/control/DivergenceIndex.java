@@ -32,14 +32,20 @@ final class DivergenceIndex {
    */
   record StoppedTitles(Set<CatalogueEntry> withdrawnEntries, Set<CatalogueEntry> entries) {}
 
-  void applyEntry(ControlTable.Entry entry, TitleNames names) {
+  /**
+   * Ignores the pending records of earlier epochs. A restore may have lost the operator's discard
+   * of one, and the followers that still have theirs report them again.
+   */
+  void applyEntry(ControlTable.Entry entry, long epoch, TitleNames names) {
     String key = entry.key();
     DivergedRecord previous = recordsByKey.remove(key);
     if (previous != null) {
       recordsByName.remove(TitleNames.normalizeName(previous.getName()), key);
     }
-    if (entry.value() != null) {
-      DivergedRecord record = Json.MAPPER.readValue(entry.value(), DivergedRecord.class);
+    DivergedRecord record =
+        entry.value() == null ? null : Json.MAPPER.readValue(entry.value(), DivergedRecord.class);
+    if (record != null
+        && (!record.isPending() || ControlTable.getEpoch(entry.revision()) == epoch)) {
       recordsByKey.put(key, record);
       names.addName(record.getName());
       recordsByName.put(TitleNames.normalizeName(record.getName()), key, record);

@@ -53,7 +53,7 @@ final class ImportPlan {
     boolean hasConflict = isImport && conflict != null;
     List<TitleRecord> records = latest.stream().map(each -> each.signed().record()).toList();
     return new DivergedTitle(
-        name,
+        pending.getFirst().getName(),
         pending.stream().flatMap(each -> each.followerIds().stream()).distinct().sorted().toList(),
         records.stream()
             .map(record -> {

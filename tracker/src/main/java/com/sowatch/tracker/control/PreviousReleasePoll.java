@@ -1,8 +1,8 @@
 package com.sowatch.tracker.control;
 
 import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.protocol.Json;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
 import java.util.List;
 import java.util.Objects;

@@ -478,6 +478,25 @@ class DivergenceTest {
   }
 
   @Test
+  void restoreKeepsOnlyTheReportsThatFollowersRepeat() throws Exception {
+    node.publishTitle("film", 1);
+    ControlTable.Page backup = group.table.readAll();
+    node.changeState("film", DELETED);
+    loseWrites(other, backup, true);
+    node.publishTitle("series", 2);
+    loseWrites(server, backup, true);
+    server.pollNode(node);
+    other.pollNode(node);
+    ControlTable.Page divergedBackup = group.table.readAll();
+    node.resolveTitles(new DivergenceSelection(Set.of(), other.id), false);
+    loseWrites(other, divergedBackup, true);
+    server.pollNode(node);
+
+    assertThat(importAll()).extracting(DivergedTitle::name).containsExactly("series");
+    assertThat(node.readStates("film")).containsExactly(AVAILABLE);
+  }
+
+  @Test
   void lateDiscardDoesNotDropALaterReport() throws Exception {
     ControlTable.Page backup = group.table.readAll();
     node.publishTitle("film", 1);
