@@ -53,6 +53,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Protecting the 4 s deadline at the viewer](deadline.md)
 - [Scheduling real players' reads](read-scheduling.md)
 - [Viewers whose own link is the bottleneck](slow-downlinks.md)
+- [One policy for running transfers](transfer-policy.md)
+- [The viewer's logic in JavaScript](portable-agent.md)
 - [Starving beside a free slot](server-search.md)
 - [A state directory that changes under the viewer](viewer-state.md)
 - [Keeping a peer id without an account database](viewer-identity.md)

@@ -8,4 +8,4 @@ Found by a model testing outages. After two pieces had each met a pause of 25 s 
 
 **Fix.** A delay counts up to 2.8 s, or four measured round trips, unless the round trip is beyond what is measured. A lower bound would time out every request to a server with a slow disk. The wait is now at most 3.1 s on a short path, and was 1.4 s in one run of the reproduction.
 
-**Test.** `DeadlineMonitorTest.pausesOfNearServersLeaveTheTimeoutWithinTheDeadline` failed without the fix.
+**Test.** `TransferPolicyTest.pausesOfNearServersLeaveTheTimeoutWithinTheDeadline` failed without the fix.

@@ -8,4 +8,4 @@ Found by a model testing the last change for [paths-1](paths-1.md), which caused
 
 **Fix.** Prefetches yield only if the transfer had a byte at its first sample, and no running connection has a round trip above 200 ms. The readers wait for 11% of the time again, with no cancelled transfer.
 
-**Test.** `StarvationMonitorTest.prefetchesYieldOnlyOnAShortPath` failed without the fix.
+**Test.** `StarvedTransferTest.prefetchesYieldOnlyOnAShortPath` failed without the fix.

@@ -8,4 +8,4 @@ Found by `lab faults scenarios/fault-loaded.yaml`, seed 200198, as a `live_sourc
 
 **Fix.** A check that runs late counts at most 250 ms beyond its due time as silence. That viewer now leaves the server after 1.2 s.
 
-**Test.** `DeadlineMonitorTest.pauseOfTheViewerIsNoDelayOfItsSources`.
+**Test.** `TransferPolicyTest.pauseOfTheViewerIsNoDelayOfItsSources`.
