@@ -9,7 +9,7 @@ Browsers need the viewer's logic, and a port would duplicate 10,000 lines of sch
 | One module with the logic and the message records | Trackers would depend on the viewer's logic, since they need the records |
 | `messages`, and `agent` above it | Chosen. `agent` also has the server's logic, which shares the tracker links |
 
-Packages kept their names, so no application changes an import. The records' Jackson annotations became `OptionalField`, which `protocol` teaches Jackson to read.
+The moved packages kept their names. At first that left `com.sowatch.protocol` in two jars, which the module path refuses, so the JSON, URL and file helpers moved to `protocol.io`, and `Track` joined the records. The records' Jackson annotations became `OptionalField`, which `protocol` teaches Jackson to read.
 `Endpoint` is part of the SDK's API, so its four conversions from and to `java.net` stay. `PortabilityTest` allows no other use of `java.net`, and no call of those four.
 
 ## The check

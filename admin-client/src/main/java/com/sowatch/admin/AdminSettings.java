@@ -1,6 +1,6 @@
 package com.sowatch.admin;
 
-import com.sowatch.protocol.Urls;
+import com.sowatch.protocol.io.Urls;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -22,7 +22,7 @@ import com.sowatch.cli.tracker.TitleCommand;
 import com.sowatch.cli.tracker.TokenCommand;
 import com.sowatch.cli.tracker.TrackerCommand;
 import com.sowatch.configuration.ConfigLoader;
-import com.sowatch.protocol.Urls;
+import com.sowatch.protocol.io.Urls;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.server.publishing.InvalidTitlesException;
 import java.io.IOException;

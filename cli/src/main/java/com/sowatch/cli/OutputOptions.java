@@ -1,6 +1,6 @@
 package com.sowatch.cli;
 
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;

@@ -3,11 +3,11 @@ package com.sowatch.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.protocol.AddressFamily;
-import com.sowatch.protocol.ServiceRequests;
-import com.sowatch.protocol.Urls;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.protocol.io.ServiceRequests;
+import com.sowatch.protocol.io.Urls;
 import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.source.net.MultiAddressClient;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package com.sowatch.client;
 
 import com.sowatch.protocol.Numbers;
-import com.sowatch.protocol.Urls;
+import com.sowatch.protocol.io.Urls;
 import com.sowatch.source.net.LogThrottle;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;

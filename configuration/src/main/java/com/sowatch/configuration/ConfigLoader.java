@@ -2,7 +2,7 @@ package com.sowatch.configuration;
 
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.net.URI;

@@ -6,7 +6,7 @@ import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
-import com.sowatch.protocol.Urls;
+import com.sowatch.protocol.io.Urls;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.tracker.control.ControlSettings;
 import com.sowatch.tracker.control.TrackerNode;

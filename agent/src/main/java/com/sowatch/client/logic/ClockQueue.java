@@ -7,7 +7,7 @@ import com.sowatch.protocol.Title;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches for a playback without a reader: one turn every piece duration, paused by stalls. */
+/** Fetches for a playback without a reader: one piece every piece duration, paused by stalls. */
 final class ClockQueue extends JobQueue {
   private static final Comparator<PieceJob> PIECE_ORDER =
       Comparator.comparingInt(PieceJob::getPiece);
@@ -23,7 +23,7 @@ final class ClockQueue extends JobQueue {
   /** No piece from this one on has been skipped because it was held. */
   private int skippedEndPiece;
 
-  /** The turn of {@code piece} is {@code nowMs}. */
+  /** The playback time of {@code piece} is {@code nowMs}. */
   ClockQueue(Title title, int piece, PieceInventory inventory, LinkEstimator link, long nowMs) {
     super(title, inventory, link);
     endPiece = title.getPieceCount();
@@ -44,7 +44,7 @@ final class ClockQueue extends JobQueue {
             : prefetchCount + slotCount + 1;
     for (skipHeldPieces(); nextPiece < endPiece && jobs.size() < maxJobCount; skipHeldPieces()) {
       long playbackTimeMs = getPlaybackTimeMs(nextPiece);
-      // A prefetched piece that is not pinned could be evicted before its turn.
+      // A prefetched piece that is not pinned could be evicted before its playback time.
       long startMs =
           jobs.size() < prefetchCount && inventory.isPinned(title.id(), nextPiece)
               ? playbackTimeMs - limitLeadMs(leadMs, getMaxLeadMs())
@@ -165,8 +165,8 @@ final class ClockQueue extends JobQueue {
   }
 
   /**
-   * Delays later turns while a piece is overdue, and pins the pieces that are still to be played.
-   * Returns the first piece that is awaited, or whose deadline has not passed.
+   * Delays later playback times while a piece is overdue, and pins the pieces that are still to be
+   * played. Returns the first piece that is awaited, or whose deadline has not passed.
    */
   private int advancePlayback(long nowMs) {
     long overdueMs = nowMs - Timing.PIECE_DEADLINE_MS;

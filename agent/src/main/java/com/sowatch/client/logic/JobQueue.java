@@ -39,10 +39,10 @@ abstract class JobQueue {
    */
   abstract long updateJobs(int leadMs, int sourceCount, long nowMs);
 
-  /** Returns the time between turns, or 0 if pieces are needed as fast as they come. */
+  /** Returns the time between playback times, or 0 if pieces are needed as fast as they come. */
   abstract int getSteadyIntervalMs();
 
-  /** Returns the turn of a piece that {@link #findNextPiece} has returned. */
+  /** Returns the playback time of a piece that {@link #findNextPiece} has returned. */
   final long findPlaybackTimeMs(int piece, long nowMs) {
     PieceJob job = findJob(piece);
     if (job == null) {
@@ -120,12 +120,15 @@ abstract class JobQueue {
   /** Returns the leases to ask for. */
   abstract int getSlotCount();
 
-  /** Returns the first piece that needs a source and has its turn before {@code timeMs}, or -1. */
+  /**
+   * Returns the first piece that needs a source and has its playback time before {@code timeMs}, or
+   * -1.
+   */
   abstract int findNextPiece(long timeMs);
 
   /**
-   * Returns how many consecutive missing pieces from {@code firstPiece} have a turn before {@code
-   * timeMs}.
+   * Returns how many consecutive missing pieces from {@code firstPiece} have a playback time before
+   * {@code timeMs}.
    */
   abstract int countDuePieces(int firstPiece, long timeMs);
 

@@ -55,14 +55,14 @@ final class LeaseSchedule {
     return leadMs;
   }
 
-  /** Returns how long before its turn a piece may be fetched. */
+  /** Returns how long before its playback time a piece may be fetched. */
   int getHorizonMs(WindowTiming timing) {
     return Math.max(leadMs, timing.getMinLeadMs() + (window.isWhole() ? 0 : LeaseWindow.FRAME_MS));
   }
 
   /**
-   * Returns when to try next to fetch the piece whose turn is at {@code playbackTimeMs}: now if it
-   * is within the lead, or if the next window would be too late.
+   * Returns when to try next to fetch the piece whose playback time is at {@code playbackTimeMs}:
+   * now if it is within the lead, or if the next window would be too late.
    */
   long findStartMs(long playbackTimeMs, WindowTiming timing, long nowMs) {
     long leadStartMs = Math.max(nowMs, playbackTimeMs - Math.max(leadMs, timing.getMinLeadMs()));

@@ -31,7 +31,7 @@ final class LeaseTable implements SourceSelector {
   private static final int MAX_ADVANCE_PIECE_COUNT = 3;
 
   /** A failure that no tracker has acknowledged in this time may be the viewer's own outage. */
-  private static final int MAX_ACCUSATION_AGE_MS = 6_000;
+  private static final int MAX_REPORT_AGE_MS = 6_000;
 
   /** A due piece waits this long, and the guard, for a window before it asks for another. */
   private static final int MAX_WINDOW_WAIT_MS = Cadence.START_TOLERANCE_MS + LeaseWindow.CELL_MS;
@@ -518,7 +518,7 @@ final class LeaseTable implements SourceSelector {
       released = takeDeliveries(releasedLeases, shardId, Limits.MAX_HELD_LEASE_COUNT - held.size());
       releasedLeases.removeIf(lease -> lease.shardId == shardId || nowMs >= lease.expiryMs);
     }
-    failures.replaceAll(pending -> withdrawOldAccusation(pending, nowMs));
+    failures.replaceAll(pending -> downgradeOldReport(pending, nowMs));
     return new Usage(
         held,
         getFailures(shardId),
@@ -543,9 +543,9 @@ final class LeaseTable implements SourceSelector {
     return deliveries;
   }
 
-  private static PendingFailure withdrawOldAccusation(PendingFailure pending, long nowMs) {
+  private static PendingFailure downgradeOldReport(PendingFailure pending, long nowMs) {
     FailureKind kind = pending.failure().kind();
-    if (nowMs - pending.timeMs() < MAX_ACCUSATION_AGE_MS
+    if (nowMs - pending.timeMs() < MAX_REPORT_AGE_MS
         || (kind != FailureKind.UNREACHABLE
             && kind != FailureKind.SLOW
             && kind != FailureKind.NO_PATH)) {

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what each of a viewer's exchanges asks for, and applies the replies. */
 final class ListRequester implements TrackerClient.Delegate {
-  /** A heartbeat asks to cover the pieces whose turns come before the reply to the next one. */
+  /**
+   * A heartbeat asks to cover the pieces whose playback times come before the reply to the next
+   * one.
+   */
   private static final int HEARTBEAT_HORIZON_MS = 5_000;
 
   /** A viewer holds leases only from this long before it may fetch its next missing piece. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches a title's pieces by their deadlines, from the sources of a {@link SourceSelector}. It
- * moves the rest of a failing transfer to another source, refetches and blames corrupt pieces, and
+ * moves the rest of a failing transfer to another source, refetches and reports corrupt pieces, and
  * asks a server directly as a last resort. Call {@link #poll} after every other method.
  */
 public final class PieceFetcher {
@@ -45,7 +45,7 @@ public final class PieceFetcher {
     directServers.setServers(servers);
   }
 
-  /** Joins or seeks: the turn of {@code piece} is now, and later turns follow by the clock. */
+  /** Joins or seeks: {@code piece} is played now, and later pieces follow by the clock. */
   public void play(Title title, int piece, long nowMs) {
     restart(new ClockQueue(title, piece, inventory, link, nowMs), nowMs);
   }
@@ -76,7 +76,10 @@ public final class PieceFetcher {
     restart(null, nowMs);
   }
 
-  /** Returns the first piece that needs a source and has its turn before {@code timeMs}, or -1. */
+  /**
+   * Returns the first piece that needs a source and has its playback time before {@code timeMs}, or
+   * -1.
+   */
   public int findNextPiece(long timeMs) {
     return queue == null ? -1 : queue.findNextPiece(timeMs);
   }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches for any number of readers. Awaited pieces come first, in the order of the reads; then
- * each {@link ReadStream}'s next pieces, by their turns. A job that is no longer needed keeps its
- * bytes, in case a reader returns. See journal/read-scheduling.md.
+ * each {@link ReadStream}'s next pieces, by their playback times. A job that is no longer needed
+ * keeps its bytes, in case a reader returns. See journal/read-scheduling.md.
  */
 final class ReaderQueue extends JobQueue {
   private static final Comparator<PieceJob> URGENCY_ORDER =
@@ -31,7 +31,9 @@ final class ReaderQueue extends JobQueue {
 
   private static final int SHORT_LEAD_MS = 2 * LeaseWindow.FRAME_MS;
 
-  /** Shorter pieces need more slots on a long path, and earlier turns mislead their probe. */
+  /**
+   * Shorter pieces need more slots on a long path, and earlier playback times mislead their probe.
+   */
   private static final int MIN_ADVANCED_PIECE_DURATION_MS = 2_000;
 
   private static final int MAX_SUSPENDED_JOB_COUNT = 8;
@@ -346,7 +348,8 @@ final class ReaderQueue extends JobQueue {
       ReadStream stream, List<PieceJob> unneededJobs, long leadMs, long nowMs) {
     // One piece more than the slots keeps them busy when transfers end out of order.
     int starvedEndPiece = stream.countRecentWaits(nowMs) > 0 ? stream.piece + slotCount + 2 : 0;
-    // A server is asked directly only at a piece's turn, and a long path needs the time before it.
+    // A server is asked directly only at a piece's playback time, and a long path needs the time
+    // before it.
     int advanceMs =
         isDirectPathLong && stream.track.pieceDurationMs() >= MIN_ADVANCED_PIECE_DURATION_MS
             ? Timing.PIECE_DEADLINE_MS
@@ -368,7 +371,7 @@ final class ReaderQueue extends JobQueue {
         }
         continue;
       }
-      // A prefetched piece that is not pinned could be evicted before its turn.
+      // A prefetched piece that is not pinned could be evicted before its playback time.
       if (memory.getCapacity() == 0 && !inventory.isPinned(title.id(), piece)) {
         stream.endPiece = piece;
         break;

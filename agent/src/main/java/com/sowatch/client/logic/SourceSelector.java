@@ -22,7 +22,8 @@ public interface SourceSelector {
    * Returns a source for one transfer of the piece, or null if there is none yet. The fetcher asks
    * again at each poll, and eventually asks a server directly.
    *
-   * @param playbackTimeMs the piece's turn, or for a later attempt, when the last one failed
+   * @param playbackTimeMs the piece's playback time, or for a later attempt, when the last one
+   *     failed
    */
   @Nullable Source acquireSource(
       int titleId, int piece, Urgency urgency, long playbackTimeMs, long nowMs);
@@ -32,7 +33,7 @@ public interface SourceSelector {
     return Long.MAX_VALUE;
   }
 
-  /** Returns how long before its turn some source may be given for a piece. */
+  /** Returns how long before its playback time some source may be given for a piece. */
   default int getLeadMs() {
     return Assignment.DEFAULT_LEAD_MS;
   }
@@ -48,8 +49,8 @@ public interface SourceSelector {
   }
 
   /**
-   * Returns whether a transfer has failed only because its lease's window was closed. Nobody is
-   * then blamed.
+   * Returns whether a transfer has failed only because its lease's window was closed. Nothing is
+   * then reported.
    */
   default boolean handleWindowMiss(Transfer transfer, FailureKind failure, long nowMs) {
     return false;
@@ -69,7 +70,7 @@ public interface SourceSelector {
   /** The fetcher needs more slots than the last list was asked for. */
   default void requestSources() {}
 
-  /** Accuses a source that was discarded as {@link FailureKind#SUSPECTED}. */
+  /** Reports the failure of a source that was discarded as {@link FailureKind#SUSPECTED}. */
   default void confirmFailure(Source source, FailureKind failure, long nowMs) {}
 
   /** Ends the transfer for which {@code source} was acquired. */
@@ -78,7 +79,7 @@ public interface SourceSelector {
   /**
    * Stops using {@code source}. It may still be acquired, or may have been released long ago.
    *
-   * @param failure what to accuse it of, or null to report nothing
+   * @param failure what to report, or null to report nothing
    */
   void discardSource(Source source, @Nullable FailureKind failure, long nowMs);
 }

@@ -129,7 +129,9 @@ public final class ViewerAgent {
     requester.delayJoin(delayMs, nowMs);
   }
 
-  /** Joins a title or seeks in it: the turn of {@code piece} is now, and later ones follow. */
+  /**
+   * Joins a title or seeks in it: the playback time of {@code piece} is now, and later ones follow.
+   */
   public void play(Title title, int piece, long nowMs) {
     leaseTable.timing.setMinLeadMs(0);
     fetcher.play(title, piece, nowMs);
@@ -142,7 +144,7 @@ public final class ViewerAgent {
    * @param tracks they partition the title's pieces, in order
    */
   public void followReaders(Title title, List<Track> tracks, MemoryCache memory, long nowMs) {
-    // The turns of readers are estimates, and one that arrives early waits.
+    // The playback times of readers are estimates, and one that arrives early waits.
     leaseTable.timing.setMinLeadMs(Assignment.DEFAULT_LEAD_MS);
     fetcher.followReaders(title, tracks, memory, nowMs);
     requester.setTitle(title, nowMs);

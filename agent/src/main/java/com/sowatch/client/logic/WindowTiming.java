@@ -39,7 +39,9 @@ final class WindowTiming {
   private int minLeadMs;
   private boolean isLinkSlow;
 
-  /** Transfers start at least this long before their pieces' turns, unless that is past. */
+  /**
+   * Transfers start at least this long before their pieces' playback times, unless that is past.
+   */
   void setMinLeadMs(int newMinLeadMs) {
     minLeadMs = newMinLeadMs;
   }

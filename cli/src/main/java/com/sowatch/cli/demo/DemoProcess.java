@@ -4,7 +4,7 @@ import com.sowatch.launcher.ChildProcess;
 import com.sowatch.launcher.HomeNetworks;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.NetworkNamespace;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.source.runtime.CloseStack;
 import java.io.IOException;
 import java.io.PrintWriter;

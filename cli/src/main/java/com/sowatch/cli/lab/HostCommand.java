@@ -8,7 +8,7 @@ import com.sowatch.lab.report.RunDescription;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

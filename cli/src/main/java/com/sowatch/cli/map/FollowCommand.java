@@ -6,7 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.UnusedOptions;
-import com.sowatch.protocol.Urls;
+import com.sowatch.protocol.io.Urls;
 import com.sowatch.tracker.map.MapClient;
 import com.sowatch.tracker.map.Subscription;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.http.IdleWatchdog;
 import com.sowatch.protocol.Arguments;
-import com.sowatch.protocol.FileMoves;
+import com.sowatch.protocol.io.FileMoves;
 import com.sowatch.tracker.admin.BackupArchive;
 import com.sowatch.tracker.admin.BackupRoutes;
 import java.io.IOException;

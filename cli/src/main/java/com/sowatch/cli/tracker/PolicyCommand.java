@@ -6,7 +6,7 @@ import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.protocol.Arguments;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.admin.PolicyRoutes;
 import java.io.IOException;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.cli.history.WriteModel.Write;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -2,7 +2,7 @@ package com.sowatch.cli.history;
 
 import com.sowatch.cli.history.ModelClient.Workload;
 import com.sowatch.cli.history.WriteModel.Write;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

@@ -3,7 +3,7 @@ package com.sowatch.cli.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.cli.CommandRunner;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 

@@ -3,7 +3,7 @@ package com.sowatch.cli.map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.cli.CommandRunner;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -12,7 +12,7 @@ import com.sowatch.http.HttpService;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalDelivery;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

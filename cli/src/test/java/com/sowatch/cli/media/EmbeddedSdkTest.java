@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Pattern;
@@ -27,8 +28,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** The SDK in an application's JVM: Java 17, no options, and no other module of the project. */
 @Timeout(120)
 class EmbeddedSdkTest {
+  private static final List<String> SDK_MODULES =
+      List.of("messages", "protocol", "agent", "source", "client");
   private static final Pattern SDK_MODULE =
-      Pattern.compile(".*/(messages|protocol|agent|source|client)/target/.*");
+      Pattern.compile(".*/(" + String.join("|", SDK_MODULES) + ")/target/.*");
 
   @TempDir private static Path directory;
   private static LocalCluster cluster;
@@ -86,6 +89,24 @@ class EmbeddedSdkTest {
       assertThat(runProgram("ffprobe", saved.resolve(playlist).toString()))
           .contains("Video: h264", "Audio: aac");
     }
+  }
+
+  /** The module path refuses a package that is in two jars. */
+  @Test
+  void noPackageSpansTwoModulesOfTheSdk() throws IOException {
+    List<Path> packages = new ArrayList<>();
+    for (String module : SDK_MODULES) {
+      Path root = Path.of("..", module, "src/main/java");
+      try (Stream<Path> files = Files.walk(root)) {
+        files
+            .filter(Files::isRegularFile)
+            .map(file -> root.relativize(file.getParent()))
+            .distinct()
+            .forEach(packages::add);
+      }
+    }
+
+    assertThat(packages).hasSizeGreaterThan(SDK_MODULES.size()).doesNotHaveDuplicates();
   }
 
   /** Saves {@code title} as {@code saved-NAME}, and returns the example's output. */

@@ -10,7 +10,7 @@ import com.sowatch.launcher.HomeNetworks;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.NetworkNamespace;
 import com.sowatch.launcher.RouterKind;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.launcher.Directories;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.nio.file.Files;

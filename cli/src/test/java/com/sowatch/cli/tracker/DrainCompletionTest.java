@@ -6,7 +6,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.admin.ClusterStatus;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.control.TrackerNode;
 import com.sun.net.httpserver.HttpServer;
 import java.net.InetSocketAddress;

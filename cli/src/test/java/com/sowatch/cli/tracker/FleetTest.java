@@ -10,7 +10,7 @@ import static org.awaitility.Awaitility.await;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.launcher.PortBlock;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.server.ContentServer;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.tracker.Tracker;

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.http.HttpError;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.map.MapClient;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.MapClient.Document;

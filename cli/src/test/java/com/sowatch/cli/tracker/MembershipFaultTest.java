@@ -9,7 +9,7 @@ import com.sowatch.admin.AdminSettings;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.map.MapClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import com.sowatch.admin.AdminClient;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -3,7 +3,7 @@ package com.sowatch.cli.tracker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.sowatch.admin.TitleRecord;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;

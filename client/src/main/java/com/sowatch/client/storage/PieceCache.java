@@ -1,8 +1,8 @@
 package com.sowatch.client.storage;
 
-import com.sowatch.protocol.Json;
 import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.FileIo;
 import com.sowatch.source.storage.StoredPiece;

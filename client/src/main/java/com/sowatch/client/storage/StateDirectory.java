@@ -1,8 +1,8 @@
 package com.sowatch.client.storage;
 
-import com.sowatch.protocol.FileMoves;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SecretFiles;
+import com.sowatch.protocol.io.FileMoves;
 import com.sowatch.source.net.LogThrottle;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

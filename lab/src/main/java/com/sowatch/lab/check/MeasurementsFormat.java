@@ -1,7 +1,7 @@
 package com.sowatch.lab.check;
 
-import com.sowatch.protocol.Json;
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.io.Json;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

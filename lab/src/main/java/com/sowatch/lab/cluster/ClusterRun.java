@@ -14,7 +14,7 @@ import com.sowatch.lab.workload.World;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

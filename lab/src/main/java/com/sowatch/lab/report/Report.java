@@ -6,7 +6,7 @@ import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.Promise;
 import com.sowatch.lab.check.RecorderSettings;
 import com.sowatch.lab.check.Violation;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package com.sowatch.protocol.auth;
 
-import com.sowatch.protocol.FileMoves;
+import com.sowatch.protocol.io.FileMoves;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;

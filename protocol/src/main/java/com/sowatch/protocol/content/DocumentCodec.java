@@ -2,8 +2,8 @@ package com.sowatch.protocol.content;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.KeyFingerprint;
-import com.sowatch.protocol.RecordJson;
 import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.io.RecordJson;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;

@@ -1,8 +1,8 @@
 package com.sowatch.server.catalogue;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.sowatch.protocol.FileMoves;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.FileMoves;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

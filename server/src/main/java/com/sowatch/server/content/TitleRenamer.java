@@ -1,7 +1,7 @@
 package com.sowatch.server.content;
 
 import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.protocol.FileMoves;
+import com.sowatch.protocol.io.FileMoves;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -2,7 +2,7 @@ package com.sowatch.server.media;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.server.media.TitleBuilder.Rendition;
 import io.lindstrom.m3u8.model.AlternativeRendition;
 import io.lindstrom.m3u8.model.ByteRange;

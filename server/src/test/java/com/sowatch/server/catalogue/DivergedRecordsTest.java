@@ -10,7 +10,7 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.server.MockTracker;
 import java.io.IOException;
 import java.nio.file.Files;

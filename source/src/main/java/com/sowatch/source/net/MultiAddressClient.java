@@ -1,6 +1,6 @@
 package com.sowatch.source.net;
 
-import com.sowatch.protocol.ServiceRequests;
+import com.sowatch.protocol.io.ServiceRequests;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.net.ConnectException;
 import java.net.InetAddress;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sowatch.protocol.ServiceRequests;
+import com.sowatch.protocol.io.ServiceRequests;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.tls.Certificates;
 import com.sun.net.httpserver.HttpExchange;

@@ -6,7 +6,7 @@ import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.CataloguePoll;
 import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.CatalogueStatus.UnconfirmedFollower;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.Divergence;

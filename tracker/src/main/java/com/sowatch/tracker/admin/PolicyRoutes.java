@@ -11,7 +11,7 @@ import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Arguments;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;

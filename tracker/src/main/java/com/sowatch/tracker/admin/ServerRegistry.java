@@ -3,7 +3,7 @@ package com.sowatch.tracker.admin;
 import com.google.common.collect.Sets;
 import com.sowatch.core.ranking.ServerState;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.control.ControlStore;
 import java.time.Duration;
 import java.time.Instant;

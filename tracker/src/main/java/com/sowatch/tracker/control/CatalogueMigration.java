@@ -3,7 +3,7 @@ package com.sowatch.tracker.control;
 import com.google.common.collect.Iterables;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

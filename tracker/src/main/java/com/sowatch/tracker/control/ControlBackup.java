@@ -2,7 +2,7 @@ package com.sowatch.tracker.control;
 
 import com.google.common.hash.Hashing;
 import com.sowatch.admin.TitleRecord;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

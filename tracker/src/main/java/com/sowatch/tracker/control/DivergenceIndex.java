@@ -5,7 +5,7 @@ import com.google.common.collect.TreeBasedTable;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -2,7 +2,7 @@ package com.sowatch.tracker.control;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.replication.Messenger;
 import com.sowatch.replication.ReplicationException;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package com.sowatch.tracker.control;
 
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
-import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.io.Json;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;

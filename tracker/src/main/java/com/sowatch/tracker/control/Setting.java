@@ -1,6 +1,6 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.replication.ReplicationException;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

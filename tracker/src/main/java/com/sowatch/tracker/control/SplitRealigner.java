@@ -3,7 +3,7 @@ package com.sowatch.tracker.control;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.routing.SplitPlanner;
 import com.sowatch.core.routing.TitleSplit;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

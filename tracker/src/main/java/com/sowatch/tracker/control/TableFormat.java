@@ -1,6 +1,6 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,7 +1,7 @@
 package com.sowatch.tracker.control;
 
 import com.google.common.hash.Hashing;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.List;

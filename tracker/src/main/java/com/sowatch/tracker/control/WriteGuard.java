@@ -3,7 +3,7 @@ package com.sowatch.tracker.control;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.replication.ReplicationException;
 import java.io.UncheckedIOException;
 import java.util.List;

@@ -2,7 +2,7 @@ package com.sowatch.tracker.map;
 
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.control.ClusterView;
 import com.sowatch.tracker.control.ControlPlane;

@@ -3,7 +3,7 @@ package com.sowatch.tracker.map;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.MapChanges;
 import com.sowatch.http.IdleWatchdog;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,7 +1,7 @@
 package com.sowatch.tracker.map;
 
 import com.sowatch.alto.MapSummary;
-import com.sowatch.protocol.Urls;
+import com.sowatch.protocol.io.Urls;
 import java.net.URI;
 import java.util.Map;
 

@@ -1,6 +1,6 @@
 package com.sowatch.tracker.map;
 
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.util.Objects;
 import java.util.Optional;
 

@@ -2,7 +2,7 @@ package com.sowatch.tracker.map;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.sowatch.protocol.Urls;
+import com.sowatch.protocol.io.Urls;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 

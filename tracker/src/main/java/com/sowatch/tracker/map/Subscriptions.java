@@ -1,7 +1,7 @@
 package com.sowatch.tracker.map;
 
 import com.sowatch.http.HttpError;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.util.Map;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.http.IdleWatchdog;
 import com.sowatch.http.TlsFiles;
-import com.sowatch.protocol.ServiceRequests;
+import com.sowatch.protocol.io.ServiceRequests;
 import com.sowatch.protocol.tls.ClientTls;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;

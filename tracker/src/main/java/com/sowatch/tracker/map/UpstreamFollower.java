@@ -7,7 +7,7 @@ import com.sowatch.alto.SourceMaps;
 import com.sowatch.alto.service.FollowedMaps;
 import com.sowatch.alto.service.UpdateStreamClient;
 import com.sowatch.alto.service.UpstreamResources;
-import com.sowatch.protocol.Urls;
+import com.sowatch.protocol.io.Urls;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Json;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.replication.Messenger;

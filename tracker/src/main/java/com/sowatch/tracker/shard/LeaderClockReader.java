@@ -1,7 +1,7 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.core.member.ClockReading;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.replication.Messenger;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.time.Duration;

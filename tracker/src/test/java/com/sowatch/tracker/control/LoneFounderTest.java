@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.core.ShardObserver;
-import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.replication.ReplicaStatus;

@@ -3,7 +3,7 @@ package com.sowatch.tracker.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.replication.Messenger;
 import com.sowatch.replication.ReplicationException;
 import java.io.IOException;

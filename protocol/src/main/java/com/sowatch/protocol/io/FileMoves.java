@@ -1,4 +1,4 @@
-package com.sowatch.protocol;
+package com.sowatch.protocol.io;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;

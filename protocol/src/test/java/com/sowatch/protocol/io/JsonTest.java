@@ -1,4 +1,4 @@
-package com.sowatch.protocol;
+package com.sowatch.protocol.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

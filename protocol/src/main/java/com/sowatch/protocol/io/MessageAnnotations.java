@@ -1,8 +1,9 @@
-package com.sowatch.protocol;
+package com.sowatch.protocol.io;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.sowatch.protocol.OptionalField;
 import java.util.List;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;

@@ -1,4 +1,4 @@
-package com.sowatch.protocol;
+package com.sowatch.protocol.io;
 
 import java.net.URI;
 import java.util.Collections;

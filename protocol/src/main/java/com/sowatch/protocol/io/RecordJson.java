@@ -1,6 +1,8 @@
-package com.sowatch.protocol;
+package com.sowatch.protocol.io;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.KeyFingerprint;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;

@@ -1,5 +1,6 @@
-package com.sowatch.protocol;
+package com.sowatch.protocol.io;
 
+import com.sowatch.protocol.Endpoint;
 import java.net.InetSocketAddress;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;

@@ -1,4 +1,4 @@
-package com.sowatch.protocol;
+package com.sowatch.protocol.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
