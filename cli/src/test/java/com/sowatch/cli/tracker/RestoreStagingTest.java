@@ -20,7 +20,9 @@ class RestoreStagingTest {
       Path backup = Files.createDirectory(directory.resolve("data/restore")).resolve("backup.zip");
       single.runner.runCommand("backup", backup);
 
-      single.runner.tryCommand("cluster", "init", "--from", backup);
+      // The backup is staged before the refusal.
+      assertThat(single.runner.tryCommand("cluster", "init", "--from", backup).errors())
+          .contains("already initialized");
 
       assertThat(backup).exists();
     }
