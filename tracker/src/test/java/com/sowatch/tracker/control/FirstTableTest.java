@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.alto.MapTopology;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.Json;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
