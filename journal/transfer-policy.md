@@ -15,11 +15,11 @@ Each rule had been added for one bug, often found only on real processes, becaus
 | `Hedge` | The open extra requests of a job. `ServerSearch` and `Comparison` only choose servers and times |
 | `SourceChooser` | Where the next transfer comes from |
 
-A policy written anew from a model of finish times was considered, and not built: the old rules record what about forty bugs taught, and the model below is too young to replace that. So the rules were ported, and then removed one at a time.
+A policy written anew from a model of finish times was considered, and not built: the old rules record what dozens of bugs taught, and the model below is too young to replace that. So the rules were ported, and then removed one at a time.
 
 ## The evidence
 `FetchScenario` plays 4 Mbit/s for two minutes over `UnequalLink`, with real shards and the real viewer. Flows share the link by log-normal weights that change every few seconds, and a loss pauses a flow for one or two round trips.
-Everything here is modelled. Its eight scenarios cover fast, tight, slow and throttled links, small pieces, long paths, and slow servers. `FetchScenario.main` prints each seed's result, and runs are compared seed by seed.
+Everything in this section is modelled. Its eight scenarios cover fast, tight, slow and throttled links, small pieces, long paths, and slow servers. `FetchScenario.main` prints each seed's result, and runs are compared seed by seed.
 
 A rule stays if a test fails without it, or a mean worsens by more than three standard errors. Each rule had 200 seeds of the first seven scenarios, and the doubtful ones 600 of all eight. Figures are per playback, with and without the rule.
 "Reports" are those of sources that never had a fault, and "server" and "waste" are in MB.
@@ -70,7 +70,7 @@ Their code is in dc6fd203.
 | Every seventh silent source gets 2.8 s | Identical in every seed. The search has its own extended request |
 | The silence timeout doubles after a false alarm | No change |
 | A slow verdict also marks a transfer as starved | No change. Its share has already done so |
-| Samples beside a comparison end a shortfall | `SMALL_PIECE_FAULTS` waste rose by 0.01, at exactly three standard errors, as one of 40 means may by chance |
+| Samples beside a comparison end a shortfall | `SMALL_PIECE_FAULTS` waste rose by 0.01 from 0.17, at three standard errors. That is borderline, and the rule was removed for its small effect |
 
 I had expected half of the rules to go. Six of 39 did, so the code is better divided, but not shorter.
 
@@ -86,7 +86,9 @@ In `sim`, against dc6fd203 with the same seeds:
 | `homes-sample`, 0.03, 1 | 66.11%, 66.11% | 0, 0 |
 | `homes`, 0.002, 1 and 2 | 89.53%, 89.50% | 0, 0 |
 | `mass-departure`, 0.002, 1 and 2 | 88.08%, 88.08% | 0, 0 |
-SLOWROW
+| `slow-downlinks`, 0.1, 1 to 14 | 77.26%, 77.26% | 102, 100 of 2.1 million |
+
+The first six seeds of `slow-downlinks` gave 42 and 51 late pieces, which is within chance, so eight more were run. On real processes, the 23 system tests in `viewer` and `swarm` passed, in one run.
 
 ## Open
 - Comparisons are a trade. Without them `LONG_PATH` takes 29 MB from servers instead of 49, with no more late pieces. But on real processes, sparing a slow-starting transfer its comparison made more pieces late ([K29](bugs/K29.md)), so the model and the network disagree, and nothing was changed.
