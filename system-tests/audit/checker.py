@@ -8,7 +8,14 @@ import itertools
 import math
 
 from protocol.client import LEASE_SECONDS
-from protocol.grants import CELLS_PER_FRAME, decode_ticket, is_ticket_authentic
+from protocol.grants import (
+    CELLS_PER_FRAME,
+    compute_ticket_subject,
+    decode_access_pass,
+    decode_ticket,
+    is_ticket_authentic,
+)
+from admin_writes import AdminWriteModel
 from protocol.messages import CADENCE_EXTRA_ASSIGNMENT_COUNT, MAX_ASSIGNMENT_COUNT, TITLES_PER_SCOPE
 
 SLOT_REDUCTION_SECONDS = 47
@@ -87,6 +94,8 @@ class Checker:
         self.source_leases = collections.defaultdict(dict)
         self.viewer_leases = collections.defaultdict(dict)
         self.lease_tickets = {}
+        self.content_tags = {}
+        self.admin_write_model = AdminWriteModel()
         self.probe_server_acknowledgements = {}
         self.answer_times = {
             "acknowledgement": collections.defaultdict(list),
@@ -114,6 +123,29 @@ class Checker:
         self.clients[event["peer_id"]] = event
         self.counts["clients"] += 1
         self.handle_slot_count(event)
+
+    def handle_title(self, event):
+        self.content_tags[event["title_id"]] = event["content_tag"]
+
+    def handle_admin_write(self, event):
+        self.counts[f"admin writes, status {event['status']}"] += 1
+        for detail in self.admin_write_model.check_write(event):
+            self.report_violation("admin_write", event, detail)
+
+    def handle_admin_read(self, event):
+        self.counts["admin reads checked"] += 1
+        for detail in self.admin_write_model.check_read(event):
+            self.report_violation("admin_write", event, detail)
+
+    def get_expected_subject(self, request):
+        """Returns the subject of the tickets that answer `request`."""
+        exchange = request["exchange"]
+        content_tag = self.content_tags.get(exchange["demand"]["title_id"])
+        access_pass = exchange.get("access_pass") and decode_access_pass(exchange["access_pass"])
+        if content_tag and access_pass and access_pass["mac"].startswith(content_tag):
+            self.counts["tickets for content passes"] += 1
+            return compute_ticket_subject(bytes.fromhex(content_tag))
+        return request["peer_id"]
 
     def handle_slot_count(self, event):
         self.slot_changes[event["peer_id"]].append((event["time"], event["slot_count"]))
@@ -300,7 +332,8 @@ class Checker:
         latest_expiry_ms = (event["time"] + LEASE_SECONDS) * 1000 + source["clock_offset_ms"] + 5
         if (
             not is_ticket_authentic(bytes.fromhex(source["ticket_key"]), assignment)
-            or (ticket["subject"], ticket["title_id"]) != (event["peer_id"], demand["title_id"])
+            or ticket["subject"] != self.get_expected_subject(request)
+            or ticket["title_id"] != demand["title_id"]
             or ticket["expiry_ms"] > latest_expiry_ms
             or assignment["endpoint"] != source["endpoint"]
             or assignment["is_server"] != source["is_server"]

@@ -160,8 +160,13 @@ class Client:
         if self.title_id is None or self.has_departed:
             return None
         if self.access_pass_title_id != self.title_id or now >= self.access_pass_renewal_at:
+            # Viewers get content passes, and one in four an id pass of the previous release.
+            content_tag = self.workload.testbed.content_tags[self.title_id]
             self.access_pass = issue_access_pass(
-                self.workload.active_key, self.peer_id, self.title_id
+                self.workload.active_key,
+                self.peer_id,
+                self.title_id,
+                content_tag=content_tag if self.peer_id % 4 else b"",
             )
             self.access_pass_title_id, self.access_pass_renewal_at = (
                 self.title_id,

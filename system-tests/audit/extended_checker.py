@@ -9,7 +9,7 @@ from protocol.encoding import encode_holdings
 from protocol.grants import CELLS_PER_FRAME, decode_access_pass, decode_ticket, is_ticket_authentic
 from protocol.messages import REACHABILITIES, TITLES_PER_SCOPE, ZERO_STAMP
 from checker import RETENTION_SECONDS, SERVER_END_PIECE, Checker, is_range_covered
-from extended_clients import expand_slots
+from extended_clients import OTHER_CONTENT_TAG, expand_slots
 from testbed import SHARD_COUNT
 
 CHARGED_SECONDS = 33.5
@@ -78,6 +78,7 @@ def has_valid_pass(request):
         and fields["title_id"] == exchange["demand"]["title_id"]
         and fields["expiry"] > 1_000_000_000
         and fields["mac"] != "0" * 32
+        and not fields["mac"].startswith(OTHER_CONTENT_TAG.hex())
     )
 
 
@@ -271,10 +272,16 @@ class ExtendedChecker(Checker):
             self.report_violation(
                 "grant", event, f"a demand without a valid pass got {event['reply']}"
             )
-        title_id = (
-            exchange.get("access_pass") and decode_access_pass(exchange["access_pass"])["title_id"]
-        )
-        if self.is_lever_on("withdrawn-titles", title_id, request, WITHDRAWAL_DELAY_SECONDS):
+        fields = exchange.get("access_pass") and decode_access_pass(exchange["access_pass"])
+        title_id = fields and fields["title_id"]
+        if fields and fields["mac"].startswith(OTHER_CONTENT_TAG.hex()):
+            # It names other content than the title with that id, whether or not that is withdrawn.
+            self.counts["passes for other content"] += 1
+            if reason not in ("NOT_GRANTED", "TITLE_WITHDRAWN"):
+                self.report_violation(
+                    "grant", event, f"a pass for other content got {event['reply']}"
+                )
+        elif self.is_lever_on("withdrawn-titles", title_id, request, WITHDRAWAL_DELAY_SECONDS):
             self.counts["exchanges 60 s after a withdrawal"] += 1
             if reason != "TITLE_WITHDRAWN":
                 self.report_violation(
@@ -537,7 +544,8 @@ class ExtendedChecker(Checker):
             source is None
             or source_id == event["peer_id"]
             or assignment["is_server"] != source["is_server"]
-            or (ticket["subject"], ticket["title_id"]) != (event["peer_id"], demand["title_id"])
+            or ticket["subject"] != self.get_expected_subject(request)
+            or ticket["title_id"] != demand["title_id"]
             or ticket["expiry_ms"]
             > (event["time"] + LEASE_SECONDS) * 1000 + source["clock_offset_ms"] + 5
             or assignment["end_piece"] < first_piece + min_piece_count

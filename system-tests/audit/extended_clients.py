@@ -14,7 +14,7 @@ from harness.waiting import read_clock
 from protocol.client import send_http_exchange
 from protocol.credentials import Credential, read_recipient_id
 from protocol.encoding import UINT64_MASK, encode_holdings
-from protocol.grants import CELLS_PER_FRAME, issue_access_pass
+from protocol.grants import CELLS_PER_FRAME, CONTENT_TAG_BYTES, issue_access_pass
 from protocol.json_messages import decode_json_reply
 from protocol.messages import FAILURE_KINDS, REACHABILITIES
 from protocol.routing import rank_shards
@@ -28,6 +28,7 @@ from clients import (
     Workload,
 )
 
+OTHER_CONTENT_TAG = b"\xee" * CONTENT_TAG_BYTES
 CELL_INDEXES = range(CELLS_PER_FRAME)
 NO_SLOTS = (0,) * CELLS_PER_FRAME
 MAX_HOLDINGS_BYTES = 640
@@ -311,7 +312,9 @@ class ExtendedViewer(ExtendedClient, Viewer):
         if demand and demand["cadence"] and self.peer_id % 4:
             # Relays for skipped pieces need a steady position.
             demand["cadence"].update(start_ms=4000, max_lead_seconds=600)
-        if not demand and link.shard_id == self.copy_shard_id and (order := link.copy_order):
+        order = not demand and link.shard_id == self.copy_shard_id and link.copy_order
+        # The history lacks the sources of the background's titles.
+        if order and order["title_id"] >= self.workload.title_ids[0]:
             demand = {
                 "title_id": order["title_id"],
                 "first_piece": order["start_piece"],
@@ -360,6 +363,7 @@ class ExtendedViewer(ExtendedClient, Viewer):
                 issue_access_pass(key, self.peer_id, FIRST_UNPUBLISHED_TITLE_ID),
                 issue_access_pass(key, self.peer_id, self.title_id, expiry=1_000_000_000),
                 issue_access_pass(key, self.peer_id, self.title_id)[:-32] + "0" * 32,
+                issue_access_pass(key, self.peer_id, self.title_id, content_tag=OTHER_CONTENT_TAG),
             )
         )
 

@@ -203,6 +203,22 @@ def mark_not_ready(event):
     return event["kind"] == "fault"
 
 
+def lose_withdrawal(event):
+    rows = [row for row in event.get("rows", ()) if row[2] == "withdrawn"]
+    for row in rows:
+        row[2] = "available"
+    return bool(rows)
+
+
+def lose_registration(event):
+    return event["kind"] == "admin_read" and len(event["rows"]) > 10 and event["rows"].pop(0)
+
+
+def change_content_tags(events):
+    for event in events:
+        yield {**event, "content_tag": "ff" * 6} if event["kind"] == "title" else event
+
+
 def corrupt_ticket(source_list):
     assignment = source_list["assignments"][0]
     assignment["ticket"] = assignment["ticket"][:-8] + "00000000"
@@ -232,6 +248,9 @@ MUTATIONS = {
     ),
     "a ticket has a wrong MAC": ("wrong_list", mutate_list(corrupt_ticket)),
     "a window differs from its ticket": ("wrong_list", mutate_list(shorten_window)),
+    "a ticket names other content": ("wrong_list", change_content_tags),
+    "a withdrawal is lost": ("admin_write", mutate_once(lose_withdrawal)),
+    "a registration is lost": ("admin_write", mutate_once(lose_registration)),
     "a range exceeds the holdings": (
         "unreported_pieces",
         mutate_list(lambda each: each["assignments"][0].update(end_piece=999)),

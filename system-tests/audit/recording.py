@@ -6,10 +6,10 @@ import random
 import time
 from pathlib import Path
 
-from harness.content import create_registration
 from harness.lab import Lab
 from harness.script import IS_CONTROL, argument_parser
 from harness.waiting import log_message, poll_until, read_clock, require_condition, wait_until
+from admin_writes import AdminWriter
 from faults import READY_TIMEOUT_SECONDS, MapPublisher
 from history import HistoryWriter, read_events
 from testbed import LOW_PRIORITY_PREFIX, Testbed
@@ -75,17 +75,10 @@ def parse_options(injector_class, **defaults):
     return options
 
 
-def register_title(testbed, name):
-    body = create_registration(
-        name, byte_count=300_000_000, piece_bytes=2_000_000, piece_duration_ms=4000
-    )
-    return testbed.call_any_tracker("POST", "/v1/titles", body)["title"]["id"]
-
-
 def start_background_load(testbed, options):
     """The lab also publishes the first map. Its titles are disjoint from those of the audit."""
     for index in range(BACKGROUND_TITLE_COUNT):
-        register_title(testbed, f"background-{index}")
+        testbed.register_title(f"background-{index}")
     scenario_text = BACKGROUND_SCENARIO + f"viewers: {{count: {options.background_viewer_count}}}\n"
     return Lab(
         testbed.cluster,
@@ -132,9 +125,9 @@ def record_history(options, workload_class, injector_class):
     background = options.background_viewer_count and start_background_load(testbed, options)
     if not background:
         publish_first_map(testbed)
-    title_ids = [register_title(testbed, f"audit-{index}") for index in range(AUDIT_TITLE_COUNT)]
-    probe_title_id = register_title(testbed, "probe")
-    storm_title_id = register_title(testbed, "storm")
+    title_ids = [testbed.register_title(f"audit-{index}") for index in range(AUDIT_TITLE_COUNT)]
+    probe_title_id = testbed.register_title("probe")
+    storm_title_id = testbed.register_title("storm")
     group_names = testbed.fetch_group_names()
     workload = workload_class(
         history,
@@ -151,16 +144,20 @@ def record_history(options, workload_class, injector_class):
     injector = injector_class(testbed, workload, map_publisher, options, "audit-0", storm_title_id)
     workload.start()
     map_publisher.start()
+    admin_writer = AdminWriter(testbed, options.seed)
+    admin_writer.start()
     time.sleep(WARM_UP_SECONDS)
     for name in draw_fault_names(options, injector):
         if not injector.run_fault(name) or not workload.is_alive():
             break
     time.sleep(10)
-    require_condition(workload.is_alive() and map_publisher.is_alive(), "a client thread failed")
+    threads = [workload, map_publisher, admin_writer]
+    require_condition(all(thread.is_alive() for thread in threads), "a client thread failed")
     workload.is_stopping = True
     map_publisher.stop_event.set()
-    workload.join()
-    map_publisher.join()
+    admin_writer.stop_event.set()
+    for thread in threads:
+        thread.join()
     if background:
         poll_until(lambda: not background.is_running(), 45)
         log_message(f"background generator: exit status {background.popen.poll()}; see lab.log")

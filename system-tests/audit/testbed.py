@@ -4,9 +4,11 @@ import contextlib
 import ipaddress
 
 from harness.cluster import Cluster
+from harness.content import create_registration
 from harness.peers import get_datagram_endpoint
 from harness.waiting import wait_until
 from protocol.encoding import parse_endpoint
+from protocol.grants import CONTENT_TAG_BYTES
 from tracker_disk import TrackerDisk
 
 SHARD_COUNT = 6
@@ -40,6 +42,7 @@ class Testbed:
             },
         )
         self.trackers, self.disks = [], {}
+        self.content_tags = {}
 
     def configure_tracker(self, seed_ids):
         tracker = self.cluster.add_tracker(len(self.disks) + 1, seed_ids)
@@ -85,6 +88,18 @@ class Testbed:
             except AdminError as error:
                 errors.append(str(error))
         raise AdminError(f"no tracker answered {method} {path}: {errors}")
+
+    def register_title(self, name):
+        """Returns the title's id."""
+        body = create_registration(
+            name, byte_count=300_000_000, piece_bytes=2_000_000, piece_duration_ms=4000
+        )
+        title_id = self.call_any_tracker("POST", "/v1/titles", body)["title"]["id"]
+        self.content_tags[title_id] = bytes.fromhex(body["manifest_digest"])[:CONTENT_TAG_BYTES]
+        self.history.record_event(
+            "title", title_id=title_id, content_tag=self.content_tags[title_id].hex()
+        )
+        return title_id
 
     def fetch_routes(self):
         """Returns (routing_version, replicas) by shard id."""

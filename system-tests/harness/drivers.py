@@ -80,6 +80,7 @@ class ViewerHost:
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
         )
+        self.process = process
         assert process.popen.stdin and process.popen.stdout
         self._input, self._output = process.popen.stdin, process.popen.stdout
         self._event_file = Path(f"{name}.jsonl")

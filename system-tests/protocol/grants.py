@@ -13,6 +13,7 @@ CELLS_PER_FRAME = 64
 ACCESS_PASS_SECONDS = 3500
 TICKET_FIELD_BYTES = 36
 MAC_BYTES = 16
+CONTENT_TAG_BYTES = 6
 TICKET = Block(
     ("lease_id", "q"),
     ("subject", "q"),
@@ -59,6 +60,11 @@ def issue_access_pass(
 def decode_access_pass(access_pass: str) -> Message:
     """`mac` starts with the content tag, if there is one."""
     return ACCESS_PASS.unpack_fields(bytes.fromhex(access_pass))
+
+
+def compute_ticket_subject(content_tag: bytes) -> int:
+    """Returns the subject of the tickets for a content pass."""
+    return int.from_bytes(b"\x80\x00" + content_tag, "big", signed=True)
 
 
 def format_access_pass(access_pass: str) -> str:
