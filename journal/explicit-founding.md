@@ -53,6 +53,11 @@ This case needs no second founding. The control group's disks are rolled back wh
 Replacing the copy without an epoch would have lowered its revision, which the catalogue's index and the routing version cannot follow.
 A tracker with a current head also no longer fetches later maps from its peers, because they may be from the lost history.
 
+**Setting the copy aside was not enough.** A tester rolled back two voters to disks on which the third was fenced. Both histories then had entries under the same terms and indexes, so Raft took the third's log for a match. When it later led, the lost history came back.
+Such a tracker now deletes all its replicas and rebuilds them. At a start it also compares its copy with a leader's before it starts any, or its higher term would win the next election.
+Refusing the connection, as between foundings, would cover a tracker that was only cut off too. I did not build it, because a false alarm would split a healthy cluster for good. If such a tracker wins, the others save their history instead, and that is reported.
+A shard whose log has forked while the control table has not changed goes unnoticed.
+
 Two limits remain, both from reading. Trackers without a leader still fetch maps from each other. And a copy that is more than 16 terms ahead is not recognized by a leader that is just opening its term, which then adopts it.
 
 ## Backups

@@ -22,4 +22,9 @@ A foreign position is accepted by chance with a probability of the retained revi
 
 Each term stores the last revision before it. My first version ended a term just before the next one's first revision. After the adoption of a copy, that is the start of a new epoch, so lost positions stayed inside.
 
+## Reused ids
+
+A tester's script sent one request id with every write, and each second write got 200 without an effect. Treating a new base as a new write would apply a careless retry twice, so such a request is refused.
+A claim now has a hash of the base, the method, the target and the body.
+
 A rollback of virtual machines together with their memory starts no term, and is not detected.

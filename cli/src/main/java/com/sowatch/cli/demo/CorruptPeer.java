@@ -7,6 +7,7 @@ import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.client.storage.StateDirectory;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.Manifest;
@@ -14,9 +15,12 @@ import com.sowatch.protocol.content.TitleDescriptor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class CorruptPeer implements AccountClient {
   private final AccountClient account;
-  private final String alteredDigest;
+  private final BiFunction<TitleDescriptor, Credential, TitleDescriptor> change;
 
-  private CorruptPeer(AccountClient account, String alteredDigest) {
+  private CorruptPeer(
+      AccountClient account, BiFunction<TitleDescriptor, Credential, TitleDescriptor> change) {
     this.account = account;
-    this.alteredDigest = alteredDigest;
+    this.change = change;
   }
 
   /**
@@ -55,7 +60,26 @@ final class CorruptPeer implements AccountClient {
         cache.storePiece(new PieceId(title.id(), piece), pieces.get(piece));
       }
     }
-    return Viewer.createBuilder(new CorruptPeer(account, manifest.getDigest()), stateDirectory);
+    return Viewer.createBuilder(
+        new CorruptPeer(
+            account, (real, _) -> copyDescriptor(real, manifest.getDigest(), real.accessPass())),
+        stateDirectory);
+  }
+
+  /**
+   * Returns the account client of a viewer that this peer serves. Unlike a malicious one, it
+   * refuses tickets for other content than it holds, so that viewer's pass names only the title's
+   * id.
+   */
+  static AccountClient createVictimAccount(AccountClient account, AccessKeys keys) {
+    Instant expiry = Instant.now().plus(Duration.ofHours(1));
+    return new CorruptPeer(
+        account,
+        (real, credential) ->
+            copyDescriptor(
+                real,
+                real.manifestDigest(),
+                keys.issuePass(credential.token().peerId(), real.title().id(), expiry)));
   }
 
   @Override
@@ -66,14 +90,17 @@ final class CorruptPeer implements AccountClient {
   @Override
   public TitleDescriptor fetchDescriptor(String titleName, Credential credential)
       throws IOException {
-    TitleDescriptor real = account.fetchDescriptor(titleName, credential);
+    return change.apply(account.fetchDescriptor(titleName, credential), credential);
+  }
+
+  private static TitleDescriptor copyDescriptor(TitleDescriptor real, String digest, String pass) {
     return new TitleDescriptor(
         real.name(),
         real.title(),
-        alteredDigest,
+        digest,
         real.trackers(),
         real.exchangeUrls(),
         real.servers(),
-        real.accessPass());
+        pass);
   }
 }

@@ -123,12 +123,14 @@ final class Demo {
         CorruptPeer.createBuilder(account, directory.resolve("corrupt-peer"), title, content)
             .setThreads(threads),
         admin);
+    AccountClient victimAccount =
+        CorruptPeer.createVictimAccount(account, cluster.getKeyRing().deriveAccessKeys());
     List<OpenTitle> openTitles = new ArrayList<>();
     for (int index = 0; index < VIEWER_COUNT; index++) {
       if (index == VIEWER_COUNT * 2 / 3) {
         killLeader(cluster);
       }
-      openTitles.add(startViewer(account, threads, index));
+      openTitles.add(startViewer(index == 0 ? victimAccount : account, threads, index));
       long nextJoinMs = MonotonicClock.readMs() + (index == 0 ? LEAD_MS : JOIN_INTERVAL_MS);
       showProgressUntil(_ -> MonotonicClock.readMs() >= nextJoinMs);
     }

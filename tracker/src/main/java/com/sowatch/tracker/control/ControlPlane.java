@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +55,8 @@ public final class ControlPlane implements AutoCloseable {
   private final DuplicateIdDetector duplicates;
   private final ClusterFounder founder;
   private final List<RepeatingTask> tasks;
+  private final StartCheck startCheck;
+  private final AtomicBoolean hasDiscardedReplicas = new AtomicBoolean();
   private long appliedRevision = -1;
   private volatile @Nullable RoutingTable routing;
 
@@ -82,6 +85,8 @@ public final class ControlPlane implements AutoCloseable {
     duplicates = new DuplicateIdDetector(settings.self(), rpc);
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);
     founder = new ClusterFounder(store, new Seeds(settings, store, rpc, this::findData));
+    startCheck = new StartCheck(store, rpc);
+    store.getDivergedCopies().setDiscarder(this::discardReplicas);
     var reconciler = new RepeatingTask("reconciler", STEP_INTERVAL, this::applyState);
     store.addListener(reconciler::wakeUp);
     tasks =
@@ -264,7 +269,7 @@ public final class ControlPlane implements AutoCloseable {
   }
 
   private void applyState() throws IOException {
-    if (replicas.stopQuarantinedReplicas()) {
+    if (replicas.stopQuarantinedReplicas() || hasDiscardedReplicas.getAndSet(false)) {
       appliedRevision = -1;
     }
     if (!layout.hasValue()) {
@@ -285,7 +290,9 @@ public final class ControlPlane implements AutoCloseable {
       routing = newRouting;
       dataPlane.setRouting(newRouting);
     }
-    if (current.number() != appliedRevision && duplicates.ownsNodeId(current.value())) {
+    if (current.number() != appliedRevision
+        && startCheck.tryComplete(current.value().getMemberIds())
+        && duplicates.ownsNodeId(current.value())) {
       dataPlane.setNodeEndpoints(
           current.value().getMembers().stream()
               .collect(Collectors.toMap(TrackerNode::id, TrackerNode::datagramAddresses)));
@@ -293,6 +300,17 @@ public final class ControlPlane implements AutoCloseable {
       store.saveCopy();
       replicas.applyLayout(current.value());
       appliedRevision = current.number();
+    }
+  }
+
+  /** The leader's own log is the cluster's history, whatever its copy has. */
+  private void discardReplicas(int leaderId) throws IOException {
+    if (leaderId != getNodeId()) {
+      try {
+        replicas.discardReplicas(layout.getValue());
+      } finally {
+        hasDiscardedReplicas.set(true);
+      }
     }
   }
 

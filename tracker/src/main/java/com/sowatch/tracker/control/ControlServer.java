@@ -45,6 +45,12 @@ final class ControlServer {
 
   /** {@code history} is that of the page's table; null from dc6fd203. */
   record FetchResponse(boolean isLeader, ControlTable.Page page, @Nullable TermHistory history) {
+    /** Returns whether the table is known to lack a write that {@code other} has. */
+    boolean excludes(TermHistory other) {
+      return history != null
+          && (history.revision() < other.revision() || history.divergesFrom(other));
+    }
+
     static FetchResponse fromTable(boolean isLeader, ControlTable table, long afterRevision) {
       synchronized (table) {
         return new FetchResponse(

@@ -365,11 +365,9 @@ public final class ControlStore implements AutoCloseable {
       contactIndex.set(0);
     }
     TermHistory other = response.history();
-    if (other != null && response.isLeader()) {
-      if (other.revision() < startRevision || other.divergesFrom(own)) {
-        divergedCopies.resolveDivergence(nodeId);
-        response = fetchPage(nodeId, startRevision, false);
-      }
+    if (response.isLeader() && response.excludes(own)) {
+      divergedCopies.resolveDivergence(nodeId);
+      response = fetchPage(nodeId, startRevision, false);
     } else if (other != null && other.divergesFrom(own)) {
       return false;
     }

@@ -28,11 +28,23 @@ public final class DivergedCopies {
   private final ControlTable copy;
   private final NodeRpc rpc;
   private long savedPosition = -1;
+  private long discardedPosition = -1;
+  private ReplicaDiscarder discarder = _ -> {};
+
+  /** Deletes this tracker's replicas, whose logs are of the lost history too. */
+  @FunctionalInterface
+  interface ReplicaDiscarder {
+    void discardReplicas(int leaderId) throws IOException;
+  }
 
   DivergedCopies(Path dataDirectory, ControlTable copy, NodeRpc rpc) {
     this.dataDirectory = dataDirectory;
     this.copy = copy;
     this.rpc = rpc;
+  }
+
+  synchronized void setDiscarder(ReplicaDiscarder newDiscarder) {
+    discarder = newDiscarder;
   }
 
   /** Returns the saved copies that the operator has not removed. */
@@ -62,6 +74,11 @@ public final class DivergedCopies {
     Path directory = dataDirectory.resolve(NAME_PREFIX + Long.toHexString(own.getPosition()));
     try {
       saveBackup(directory);
+      // Before the copy changes, so that a restart repeats this.
+      if (discardedPosition != own.getPosition()) {
+        discarder.discardReplicas(leaderId);
+        discardedPosition = own.getPosition();
+      }
     } catch (IOException e) {
       throw new ReplicationException("cannot save the diverged copy in " + directory + ": " + e, e);
     }

@@ -99,7 +99,7 @@ final class LocalReplicas {
   }
 
   /** Starts and removes replicas. One that cannot start does not keep the others from starting. */
-  void applyLayout(Layout layout) throws IOException {
+  synchronized void applyLayout(Layout layout) throws IOException {
     List<String> failures = new ArrayList<>();
     for (int index = 0; index < layout.groups().size(); index++) {
       Placement group = layout.groups().get(index);
@@ -123,10 +123,26 @@ final class LocalReplicas {
   }
 
   /**
+   * Deletes every replica's data. Two histories may have other entries under one term and index, so
+   * Raft's log matching cannot repair them. The next {@link #applyLayout} starts them empty.
+   */
+  synchronized void discardReplicas(Layout layout) throws IOException {
+    for (int index = 0; index < layout.groups().size(); index++) {
+      Placement group = layout.groups().get(index);
+      if (replicas.remove(group.groupId()) != null) {
+        removeReplica(group, index);
+      }
+    }
+    for (String groupId : host.listStoredGroupIds()) {
+      host.removeGroup(groupId);
+    }
+  }
+
+  /**
    * Stops the replicas that have been quarantined for a while, and returns whether there were any.
    * The caller starts them again, after which they recover as after a restart of the process.
    */
-  boolean stopQuarantinedReplicas() {
+  synchronized boolean stopQuarantinedReplicas() {
     long nowNs = System.nanoTime();
     quarantinedSinceNs.keySet().retainAll(replicas.keySet());
     return replicas
@@ -184,7 +200,8 @@ final class LocalReplicas {
   }
 
   private void removeReplica(Placement group, int index) throws IOException {
-    LOG.info("deleting the replica of {}, which is now on {}", group.groupId(), group.replicaIds());
+    LOG.info(
+        "deleting the replica of {}, whose members are {}", group.groupId(), group.replicaIds());
     if (group.isControlGroup()) {
       controlServer.removeReplica(host);
     } else {
