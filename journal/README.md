@@ -73,6 +73,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Binding passes and tickets to content](pass-binding.md)
 - [Withdrawal, restore, and a catalogue of 40,000 titles](title-lifecycle.md)
 - [Backup and restore](restore.md)
+- [Diverged histories: detect, report, and let the operator decide](diverged-histories.md)
 - [What a follower does with writes that the trackers lack](follower-copies.md)
 - [Data that a release stored](frozen-data.md)
 - [Seeing the servers](server-fleet.md)
@@ -118,7 +119,6 @@ One file for each design decision: the problem, every option with its numbers, a
 ### Open
 
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
-- [K7: rolled-back or empty trackers can reuse a title id](bugs/K7.md)
 - [K12: a restart beside a dead voter stops the group](bugs/K12.md)
 - [K13: a death after a fencing stops the group](bugs/K13.md)
 - [K15: an overload outlasts the faults of some loaded schedules](bugs/K15.md)
@@ -135,8 +135,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
 - [repeated-growth: the shards' shares exceed the heap after `shard grow`](bugs/repeated-growth.md)
-- [retained-5: two losses misorder an old tracker's publication](bugs/retained-5.md)
-- [reuse-2: a replaced title with a reused id stays outside the catalogue](bugs/reuse-2.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
 - [watch-2: another shard assigns a failed pair again](bugs/watch-2.md)
@@ -155,6 +153,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [access-10: an address without a port, an empty path and other bad values are accepted](bugs/access-10.md)
 - [access-11: directories that an earlier release published are refused](bugs/access-11.md)
 - [admin-addresses: only the first address of a tracker's host name was used](bugs/admin-addresses.md)
+- [advice-deletes: an import advises deleting a live title](bugs/advice-deletes.md)
 - [alto-1: `map import` dropped rows of a pipe](bugs/alto-1.md)
 - [alto-2: `map import` dropped rows with another separator](bugs/alto-2.md)
 - [alto-3: a commented cost row was applied](bugs/alto-3.md)
@@ -254,6 +253,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [delivery-8: a returned older title replaced a newer one](bugs/delivery-8.md)
 - [disks-1: members that restart forget a frozen tracker](bugs/disks-1.md)
 - [disks-2: a backup with many titles for each name cannot be restored](bugs/disks-2.md)
+- [diverged-names: a diverged name gives the wrong title, or none](bugs/diverged-names.md)
 - [downlink-near-slot-rate: pieces were late on a downlink just below the slot rate](bugs/downlink-near-slot-rate.md)
 - [duplicate-node-id: a second process with a running tracker's id joins the cluster](bugs/duplicate-node-id.md)
 - [early-drain: `node drain` says "drained" after a missed poll](bugs/early-drain.md)
@@ -315,6 +315,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K2: a forgotten vote can give one term two leaders](bugs/K2.md)
 - [K3: a forced recovery replaces a newer copy, and a sole survivor's old disk leads](bugs/K3.md)
 - [K5: unexplained violations in runs with a lagging generator](bugs/K5.md)
+- [K7: rolled-back or empty trackers can reuse a title id](bugs/K7.md)
 - [K8: a restore can give lower routing and map versions than clients hold](bugs/K8.md)
 - [K9: a running viewer kept its cache and map version under a new peer id](bugs/K9.md)
 - [K10: late accusers did not ban a corrupt peer](bugs/K10.md)
@@ -357,6 +358,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [load-2: a run with random faults passed although it never recovered](bugs/load-2.md)
 - [log-1: a pinned split collapses when PIDs that a later map added are removed](bugs/log-1.md)
 - [log-2: a new control leader trusted a new stream of keep-alives](bugs/log-2.md)
+- [lost-title-withdrawal: the withdrawal of a title that only followers have does not last](bugs/lost-title-withdrawal.md)
 - [maps-1: adding one PID crashed a tracker with open update streams](bugs/maps-1.md)
 - [maps-2: a paused control leader rolled followed maps back](bugs/maps-2.md)
 - [maps-3: a restore silently ended following](bugs/maps-3.md)
@@ -496,11 +498,14 @@ One file for each design decision: the problem, every option with its numbers, a
 - [retained-2: a server with a hung disk does not exit on SIGTERM](bugs/retained-2.md)
 - [retained-3: small pieces stalled if no tracker had ever answered](bugs/retained-3.md)
 - [retained-4: a restore misorders an old tracker's write that no history has](bugs/retained-4.md)
+- [retained-5: two losses misorder an old tracker's publication](bugs/retained-5.md)
 - [reuse-1: a 429 to a repeated account request failed the original](bugs/reuse-1.md)
+- [reuse-2: a replaced title with a reused id stays outside the catalogue](bugs/reuse-2.md)
 - [reuse-3: a viewer of a renumbered title's original id ignores its withdrawal](bugs/reuse-3.md)
 - [reuse-4: a second loss without a restore drops the title that kept a reused id](bugs/reuse-4.md)
 - [reuse-5: servers revoke each other's copies if file times lag their clocks](bugs/reuse-5.md)
 - [reused-inode: recreating the directory of a credential changes the TLS key at the next start](bugs/reused-inode.md)
+- [revived-report: a restore brings back a report that the operator has discarded](bugs/revived-report.md)
 - [runbook-1: a restore revives a replaced title, and shortens its retention](bugs/runbook-1.md)
 - [runbook-2: a tracker that missed a key rotation captures its clients](bugs/runbook-2.md)
 - [runbook-3: after an undone withdrawal, a name gives the title that it replaced](bugs/runbook-3.md)

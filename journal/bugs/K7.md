@@ -1,6 +1,6 @@
 # K7: rolled-back or empty trackers can reuse a title id
 
-Status: open
+Status: fixed
 
 From the journal. After every tracker's disk is rolled back, only a hold of 7 s kept a registration from taking a lost id.
 
@@ -28,3 +28,6 @@ Testers found more faults around the renumbering: [reuse-2](reuse-2.md), which i
 **What to do.** Restore, or start a server, before publishing.
 
 **Tests.** `ReusedIdsTest` and `ReusedNameTest.titleWhoseIdEmptyTrackersHaveReusedReturnsWithItsServer` cover the renumbering. That one and `TitleCopierTest.renumberedTitleGetsOnlyItsOwnFile` fail if no file is renamed. `ControlBackupTest.emptyTrackersDoNotReuseAnIdThatNoFollowerReturns` and `ColdStartTest.rollbackThatLostMoreIdsThanTheGapReusesNone` are expected failures.
+
+**Fixed by reporting.** Empty trackers now wait for `cluster init`, and the renumbering is deleted. After a rollback or an empty `init`, an id can still be reused, for the reason above, but nothing is lost: a pass [names its content](../pass-binding.md), the earlier title is [reported](../diverged-histories.md) and keeps its file, an import applies its withdrawal to the name, and prints the command that publishes it again.
+`DivergenceTest.lostTitleWhoseIdIsReusedIsReportedAndNotRenumbered`, `rollbackThatLostMoreIdsThanTheGapIsReported` and `DivergedCatalogueTest.titleWhoseIdWasReusedIsPublishedAgainByThePrintedCommand` replace the tests above, with the same faults.

@@ -1,6 +1,6 @@
 # retained-5: two losses misorder an old tracker's publication
 
-Status: open
+Status: fixed
 
 What [retained-4](retained-4.md) and [mixed-1](mixed-1.md) leave, found by reading. It was not run on real processes. A tracker of ec8b68cd has published under a used name, and only followers of that release saw it.
 
@@ -15,3 +15,6 @@ What [retained-4](retained-4.md) and [mixed-1](mixed-1.md) leave, found by readi
 **What to do.** Back up after an upgrade, or repeat the last write to the name.
 
 **Test.** `MixedReleaseRestoreTest.untimedPublicationOutlastsAnAbandonedRestoreOfAnOlderBackup` is an expected failure for the first case.
+
+**Cause removed.** No times order two histories, and no restore rewrites a version. The title is [reported](../diverged-histories.md), and plays on the followers that have it until the operator decides. An import keeps a withdrawal of its name and prints the undo; an older deletion does not stop it.
+`CatalogueMigrationTest.untimedPublicationIsNotWithdrawnByAnOlderDeletionOfItsName` replaces the test above.

@@ -1,6 +1,6 @@
 # reuse-2: a replaced title with a reused id stays outside the catalogue
 
-Status: open
+Status: fixed
 
 Found by a model that tried to break the renumbering of [K7](K7.md). Its successor had kept its id. Deleting the name left the replaced title's file on disk.
 
@@ -11,3 +11,5 @@ Found by a model that tried to break the renumbering of [K7](K7.md). Its success
 **What to do.** Delete the file by hand.
 
 **Test.** `ReusedIdsTest.replacedTitleReturnsAfterASuccessorThatKeptItsId` is an expected failure.
+
+**Cause removed.** No title is renumbered or left out silently. The name is a [reported conflict](../diverged-histories.md) that lists both titles, and servers rename their files to `.discarded`. `DivergenceTest.replacedTitleWhoseIdIsReusedIsReportedWithItsSuccessor` replaces the test above.

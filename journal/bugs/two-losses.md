@@ -22,3 +22,5 @@ It is what [final-1](final-1.md) and [history-6](history-6.md) left, found by re
 **Cost.** Larger records, and an unchanged publication now reaches every follower.
 
 **Tests.** `ControlBackupTest.replacementBetweenTwoLossesInheritsAnEarlierLostWithdrawal` and `publicationBetweenTwoLossesOutlastsAnEarlierLostDeletion` were expected failures. They now return signed records, in both orders. `RestoreModelTest` has a case with two losses and six followers, and runs the others with earlier, current and mixed followers. `ReturnedRecordsTest` covers the follower.
+
+**Cause removed.** Histories, with their times, are deleted. Writes of two lost histories to one name are a [reported conflict](../diverged-histories.md), whichever release their followers ran, and the withdrawal is kept. `DivergenceTest.replacementBetweenTwoLossesGetsTheEarlierLostWithdrawal`, `publicationBetweenTwoLossesIsNotDeletedByAnEarlierLostDeletion` and `DivergenceModelTest` replace the tests above.

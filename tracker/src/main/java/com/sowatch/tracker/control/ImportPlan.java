@@ -144,7 +144,10 @@ final class ImportPlan {
         return "both histories have written to id " + record.getId();
       }
     }
-    return followsLastTitle(adopted) && hasValidSuccession(adopted)
+    List<TitleRecord> outcomes = listOutcomes();
+    boolean hasOneOutcome =
+        outcomes.size() == 1 || outcomes.stream().noneMatch(TitleRecord::isCurrent);
+    return hasOneOutcome && followsLastTitle(adopted) && hasValidSuccession(adopted)
         ? null
         : "more than one history has written to this name";
   }
@@ -190,10 +193,14 @@ final class ImportPlan {
   /** Returns whether one history has deleted {@code other}, and then published {@code record}. */
   private static boolean isLaterTitle(DivergedRecord record, DivergedRecord other) {
     List<String> writeIds = other.signed().writeIds();
+    boolean isBeyondWriteIds =
+        writeIds.isEmpty()
+            || record.signed().writeIds().size() == SignedTitleRecord.MAX_WRITE_ID_COUNT;
     return other.signed().record().state() == DELETED
         && record.getEntry().title().id() > other.getEntry().title().id()
         && (record.follows(writeIds)
-            || !Collections.disjoint(record.followerIds(), other.followerIds()));
+            || (isBeyondWriteIds
+                && !Collections.disjoint(record.followerIds(), other.followerIds())));
   }
 
   private boolean withdrawsName() {

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Random writes, restores, rollbacks, polls, imports and discards. The oracle knows every record
- * that each history has had, and compares no write ids.
+ * that each history has had.
  */
 class DivergenceModelTest {
   private static final int STEP_COUNT = 400;
@@ -127,18 +127,27 @@ class DivergenceModelTest {
             .as("false divergence: %s", own)
             .isFalse();
       } else if (!knownRecords.contains(toKey(own))) {
-        assertThat(isMoot(own)).as("silent loss: %s", own).isTrue();
+        assertThat(isMoot(own))
+            .as("silent loss of %s beside %s", own, follower.records.get(own.record().getId()))
+            .isTrue();
       }
     }
   }
 
-  /** A lost write is moot if it changed nothing, or if the trackers have deleted its title. */
-  private boolean isMoot(SignedTitleRecord lost) throws InterruptedException {
-    TitleRecord record = node.catalogue.findRecord(lost.record().getId());
-    return record != null
-        && record.entry().equals(lost.record().entry())
-        && (record.state() == DELETED
-            || record.withVersion(0).equals(lost.record().withVersion(0)));
+  /**
+   * A lost write is moot if it changed nothing, if the trackers have deleted its title, or if they
+   * have set its state later and written it too often to tell which came first.
+   */
+  private boolean isMoot(SignedTitleRecord lost) {
+    StoredRecord stored = node.store.getCatalogueIndex().findStoredRecord(lost.record().getId());
+    if (stored == null || !stored.record().entry().equals(lost.record().entry())) {
+      return false;
+    }
+    TitleRecord record = stored.record();
+    return record.state() == DELETED
+        || record.withVersion(0).equals(lost.record().withVersion(0))
+        || (stored.writeIds().size() == SignedTitleRecord.MAX_WRITE_ID_COUNT
+            && record.version() > lost.record().version());
   }
 
   private void resolveTitles(boolean isImport) throws InterruptedException {

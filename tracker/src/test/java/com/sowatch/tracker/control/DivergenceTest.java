@@ -497,6 +497,23 @@ class DivergenceTest {
   }
 
   @Test
+  void repeatedDeletionAndAPublicationOfAnotherLostHistoryConflict() throws Exception {
+    ControlTable.Page empty = group.table.readAll();
+    node.publishTitle("film", 1);
+    node.changeState("film", DELETED);
+    ControlTable.Page backup = group.table.readAll();
+    node.publishTitle("film", 2);
+    loseWrites(server, backup, true);
+    node.changeState("film", DELETED);
+    loseWrites(server, empty, false);
+    server.pollNode(node);
+
+    assertThat(importAll().getFirst().commands())
+        .containsExactly("sowatch publish --name=film 1.title.22222222.discarded");
+    assertThat(node.readStates("film")).isEmpty();
+  }
+
+  @Test
   void lateDiscardDoesNotDropALaterReport() throws Exception {
     ControlTable.Page backup = group.table.readAll();
     node.publishTitle("film", 1);

@@ -1,0 +1,13 @@
+# diverged-names: a diverged name gives the wrong title, or none
+
+Status: fixed
+
+Five faults that a model found in the first version of [diverged histories](../diverged-histories.md). Each script is in `system-tests/divergence/`, and failed before its fix.
+
+| Script | Fault | Fix |
+|---|---|---|
+| `lost_edition_outranks_later_publication` | A lost replacement outranked a publication after the restore, since a name's first title has version 0 | If both titles are current, the trackers' is the later one |
+| `ended_withdrawal_stops_new_title` | A backup's withdrawal stopped a title that the lost history had published after deleting that one | Write ids prove the order |
+| `unserved_successor_stops_name` | A lost successor that no server had ever had took the name | Followers store whether it was served, and the import adopts that |
+| `import_ignores_equivalent_name` | A withdrawal missed the other history's canonically equivalent name | Both sides group diverged records by the normalized name |
+| `second_founding_reuses_stored_id` | `publish` took the id of a stopped server's diverged title | It reserves those ids too |
