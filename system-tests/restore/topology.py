@@ -1,6 +1,7 @@
 """This area's cluster, and steps that its tests share.
 """
 
+import shutil
 import time
 
 from harness.cluster import Cluster
@@ -62,6 +63,17 @@ def wait_for_connections(trackers):
         lambda: all(count_reachable_nodes(each) == len(trackers) for each in trackers),
         "reconnection",
     )
+
+
+def restart_with_copy(trackers, source_name, target_name):
+    """Copies a directory on each tracker's disk while all are stopped."""
+    for tracker in trackers:
+        tracker.stop_process()
+    for tracker in trackers:
+        target = tracker.disk_directory / target_name
+        shutil.rmtree(target, ignore_errors=True)
+        shutil.copytree(tracker.disk_directory / source_name, target)
+        tracker.start_process()
 
 
 def publish_title(cluster, name, *options, file_name=None, byte_count=TITLE_BYTES):
