@@ -1026,7 +1026,7 @@ components:
         follower_ids: {type: array, items: {type: string}}
         changes: {type: array, items: {type: string}}
         conflicts: {type: array, items: {type: string}, description: Why an import keeps only the withdrawals.}
-        commands: {type: array, items: {type: string}, description: Each repeats a write that an import leaves out or reverses.}
+        commands: {type: array, items: {type: string}, description: 'Each repeats a write that an import leaves out, except a deletion or an undo.'}
         enforcing_command: {type: [string, 'null'], description: Makes a lost withdrawal or deletion bind every follower before a decision.}
     UnconfirmedFollower:
       type: object

@@ -16,5 +16,5 @@ What [retained-4](retained-4.md) and [mixed-1](mixed-1.md) leave, found by readi
 
 **Test.** `MixedReleaseRestoreTest.untimedPublicationOutlastsAnAbandonedRestoreOfAnOlderBackup` is an expected failure for the first case.
 
-**Cause removed.** No times order two histories, and no restore rewrites a version. The title is [reported](../diverged-histories.md), and plays on the followers that have it until the operator decides. An import keeps a withdrawal of its name and prints the undo; an older deletion does not stop it.
+**Cause removed.** No times order two histories, and no restore rewrites a version. The title is [reported](../diverged-histories.md), and plays on the followers that have it until the operator decides. An import keeps a withdrawal of its name and says so; an older deletion does not stop it.
 `CatalogueMigrationTest.untimedPublicationIsNotWithdrawnByAnOlderDeletionOfItsName` replaces the test above.

@@ -23,8 +23,8 @@ final class ConflictAdvice {
   }
 
   /**
-   * Returns the commands that repeat the writes which an import leaves out or reverses. A lost
-   * deletion gives only a withdrawal, since the name may have other content by now.
+   * Returns the commands that repeat the writes which an import leaves out. None deletes a title or
+   * ends a withdrawal, since the other history may have written later.
    *
    * @param outcomes the title that the name had last in each lost history
    * @param titles the trackers' titles of that name before the import, in succession
@@ -42,17 +42,14 @@ final class ConflictAdvice {
       }
       boolean wouldPlay = current == null ? record.isCurrent() : current.isAvailable();
       if (!record.isAvailable() && wouldPlay && !withdrawsName) {
-        commands.add(formatWithdrawal("", record.entry().name()));
-      } else if (current != null && (withdrawsName || (record.isAvailable() && !wouldPlay))) {
-        commands.add(formatWithdrawal("--undo ", current.entry().name()));
+        commands.add(formatWithdrawal(record.entry().name()));
       }
     }
     return List.copyOf(commands);
   }
 
-  static String formatWithdrawal(String options, String name) {
+  static String formatWithdrawal(String name) {
     return "sowatch policy withdraw-title "
-        + options
         + (name.startsWith("-") ? "-- " : "")
         + quoteArgument(name);
   }

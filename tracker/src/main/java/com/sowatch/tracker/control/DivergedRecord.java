@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRecord;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -43,6 +45,15 @@ record DivergedRecord(
    */
   boolean follows(List<String> writeIds) {
     return !writeIds.isEmpty() && signed.writeIds().contains(writeIds.getLast());
+  }
+
+  /** As above. Versions order it after a deletion that its write ids do not reach back to. */
+  boolean follows(StoredRecord title) {
+    return follows(title.writeIds())
+        || (title.record().state() == TitleRecord.State.DELETED
+            && signed.writeIds().size() == SignedTitleRecord.MAX_WRITE_ID_COUNT
+            && Collections.disjoint(signed.writeIds(), title.writeIds())
+            && signed.record().version() > title.record().version());
   }
 
   /** Returns whether a decision about this record is also one about {@code other}. */

@@ -71,7 +71,13 @@ public final class Divergence {
       String name = record.isAvailable() ? null : findOwnName(lost.getName());
       if (name != null
           && index.listRecords(name).stream()
-              .anyMatch(own -> ImportPlan.withdrawsTitle(record, own))) {
+              .anyMatch(own ->
+                  ImportPlan.withdrawsTitle(
+                      record,
+                      own,
+                      index.listDivergedRecords(name).stream()
+                          .filter(DivergedRecord::isPending)
+                          .toList()))) {
         followerIds.putAll(name, lost.followerIds());
       }
     }

@@ -101,7 +101,6 @@ final class DivergenceIndex {
         ? record.state() == TitleRecord.State.WITHDRAWN
             && pending.stream()
                 .noneMatch(each -> each.signed().record().version() > record.version())
-        : !record.isAvailable()
-            && pending.stream().noneMatch(each -> each.follows(last.writeIds()));
+        : !record.isAvailable() && pending.stream().noneMatch(each -> each.follows(last));
   }
 }

@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +50,8 @@ final class ImportPlan {
   /** Describes the records, and with {@code isImport} what an import leaves to the operator. */
   DivergedTitle describeTitle(boolean isImport) {
     boolean hasConflict = isImport && conflict != null;
+    TitleRecord current = edit.findCurrentRecord(name);
+    boolean staysWithdrawn = withdrawsName() || (current != null && !current.isAvailable());
     List<TitleRecord> records = latest.stream().map(each -> each.signed().record()).toList();
     return new DivergedTitle(
         pending.getFirst().getName(),
@@ -61,14 +62,16 @@ final class ImportPlan {
               return ConflictAdvice.describeChange(record, own == null ? null : own.record());
             })
             .toList(),
-        hasConflict ? List.of(Objects.requireNonNull(conflict)) : List.of(),
+        hasConflict
+            ? List.of(conflict + (staysWithdrawn ? "; the name is then withdrawn" : ""))
+            : List.of(),
         hasConflict
             ? ConflictAdvice.listCommands(
                 listOutcomes(),
                 edit.listSuccession(name).stream().map(StoredRecord::record).toList(),
                 withdrawsName())
             : List.of(),
-        withdrawsName() ? ConflictAdvice.formatWithdrawal("", name) : null);
+        withdrawsName() ? ConflictAdvice.formatWithdrawal(name) : null);
   }
 
   void importRecords() {
@@ -170,7 +173,7 @@ final class ImportPlan {
     StoredRecord last = titles.getLast();
     return last.writeIds().isEmpty()
         ? !last.record().isCurrent() || adopted.containsKey(last.getId())
-        : latest.stream().anyMatch(each -> each.follows(last.writeIds()));
+        : latest.stream().anyMatch(each -> each.follows(last));
   }
 
   /** A name has one current title, or only deleted ones. */
@@ -206,15 +209,21 @@ final class ImportPlan {
   private boolean withdrawsName() {
     TitleRecord current = edit.findCurrentRecord(name);
     return current != null
-        && listOutcomes().stream().anyMatch(each -> withdrawsTitle(each, current));
+        && listOutcomes().stream().anyMatch(each -> withdrawsTitle(each, current, pending));
   }
 
-  /** A withdrawal stops its name. A deletion frees the name, and so stops only its own title. */
-  static boolean withdrawsTitle(TitleRecord lost, TitleRecord own) {
+  /**
+   * A withdrawal stops its name. A deletion frees the name, and so stops only content that the
+   * name's {@code pending} records have as deleted.
+   */
+  static boolean withdrawsTitle(TitleRecord lost, TitleRecord own, List<DivergedRecord> pending) {
     return own.isCurrent()
         && own.isAvailable()
         && isStopped(lost)
-        && (lost.isCurrent() || lost.entry().equals(own.entry()));
+        && (lost.isCurrent()
+            || pending.stream()
+                .map(each -> each.signed().record())
+                .anyMatch(each -> !each.isAvailable() && each.hasEqualContent(own)));
   }
 
   /** The expiry of a replaced title is no operator's decision. */

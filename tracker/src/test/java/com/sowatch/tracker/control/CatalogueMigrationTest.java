@@ -113,8 +113,9 @@ class CatalogueMigrationTest {
     server.pollNode(node);
 
     assertThat(node.resolveTitles(DivergenceSelection.ALL, true))
-        .flatExtracting(DivergedTitle::commands)
-        .containsExactly("sowatch policy withdraw-title --undo undone");
+        .filteredOn(title -> !title.conflicts().isEmpty())
+        .extracting(DivergedTitle::name)
+        .containsExactly("undone");
     assertThat(node.catalogue.listRecords())
         .extracting(TitleRecord::state)
         .containsExactly(WITHDRAWN, AVAILABLE, WITHDRAWN);
@@ -138,8 +139,9 @@ class CatalogueMigrationTest {
     addFollowerRecord(createRecord("film", 70_000, DELETED, 500));
     server.pollNode(node);
 
-    assertThat(node.resolveTitles(DivergenceSelection.ALL, true).getFirst().commands())
-        .containsExactly("sowatch policy withdraw-title film");
+    assertThat(node.resolveTitles(DivergenceSelection.ALL, true).getFirst().conflicts())
+        .isNotEmpty();
+    assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
   }
 
   private static TrackerNode createNode(int id) {

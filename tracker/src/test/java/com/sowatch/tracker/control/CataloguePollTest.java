@@ -1,15 +1,19 @@
 package com.sowatch.tracker.control;
 
 import static com.sowatch.admin.TitleRecord.State.AVAILABLE;
+import static com.sowatch.admin.TitleRecord.State.DELETED;
 import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.CataloguePoll;
 import com.sowatch.admin.CatalogueUpdate;
 import com.sowatch.admin.DivergenceReport;
+import com.sowatch.admin.DivergenceSelection;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.replication.ReplicationException;
@@ -147,6 +151,24 @@ class CataloguePollTest {
       // It follows the migration, the publication and one report.
       assertThat(target.catalogue.getWithdrawalSequences()).containsEntry("series", 4L);
     }
+  }
+
+  @Test
+  void recordsWithoutAValidSignatureOnlyWithdraw() throws Exception {
+    CatalogueEntry film = node.publishTitle("film", 1);
+    List<String> writeIds = node.readSnapshot(signer).getFirst().writeIds();
+    var deletion =
+        new SignedTitleRecord(
+            new TitleRecord(film, DELETED, 0, 5), "", List.of(writeIds.getFirst(), "next"));
+    CatalogueEntry entry = MockControlGroup.createRegistration("series", 2).createEntry(1_000_000);
+    var publication = new SignedTitleRecord(TitleRecord.fromEntry(entry), "", List.of("last"));
+    node.divergence.recordReport(
+        new DivergenceReport("server-1", List.of(deletion, publication)), signer);
+
+    assertThat(node.resolveTitles(DivergenceSelection.ALL, true))
+        .allMatch(title -> title.conflicts().getFirst().contains("no key"));
+    assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
+    assertThat(node.publishTitle("series", 3).title().id()).isOne();
   }
 
   private static Future<?> startBlockedCall(Callable<?> call) {

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that the trackers have lost and followers report, and the operator's decisions. */
 class DivergenceTest {
-  private static final String UNDO = "sowatch policy withdraw-title --undo film";
+  private static final String WITHDRAWAL_NOTE = "the name is then withdrawn";
 
   @TempDir Path directory;
   private final DocumentSigner signer = new DocumentSigner(KeyRing.generate(), "catalogue");
@@ -185,8 +185,8 @@ class DivergenceTest {
 
     assertThat(title.conflicts().getFirst()).contains("have given id 0");
     assertThat(title.commands().getFirst()).endsWith("--name=film 0.title.11111111.discarded");
-    assertThat(title.commands().getLast())
-        .isEqualTo(laterName.equals("film") ? UNDO : "sowatch policy withdraw-title film");
+    assertThat(title.commands().contains("sowatch policy withdraw-title film"))
+        .isEqualTo(!laterName.equals("film"));
     assertThat(node.catalogue.listRecords()).extracting(TitleRecord::entry).containsExactly(later);
     assertThat(node.readStates("film")).doesNotContain(AVAILABLE);
     assertThat(node.catalogue.findDivergedRecord("film", 0).state()).isEqualTo(WITHDRAWN);
@@ -256,7 +256,7 @@ class DivergenceTest {
     List<DivergedTitle> titles = loseDecisionAndPublication(WITHDRAWN, 2, isDecisionFirst);
 
     assertThat(node.readStates("film")).isNotEmpty().containsOnly(WITHDRAWN);
-    assertThat(titles.getLast().commands()).contains(UNDO);
+    assertThat(titles.getLast().conflicts().getFirst()).endsWith(WITHDRAWAL_NOTE);
     if (isDecisionFirst) {
       assertThat(titles.getLast().commands().getFirst()).contains("--replace", "22222222");
     }
@@ -284,7 +284,7 @@ class DivergenceTest {
     DivergedTitle title = importAll().getFirst();
 
     assertThat(title.followerIds()).containsExactly("server-1", "server-2");
-    assertThat(title.commands()).hasSize(2).contains(UNDO);
+    assertThat(title.commands()).singleElement().asString().contains("publish --replace");
     assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
   }
 
@@ -297,7 +297,7 @@ class DivergenceTest {
     node.publishTitle("film", 1);
     server.pollNode(node);
 
-    assertThat(importAll().getFirst().commands()).containsExactly(UNDO);
+    assertThat(importAll().getFirst().conflicts().getFirst()).endsWith(WITHDRAWAL_NOTE);
     assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
   }
 
@@ -311,7 +311,7 @@ class DivergenceTest {
     node.changeState("film", WITHDRAWN);
     server.pollNode(node);
 
-    assertThat(importAll().getFirst().commands()).containsExactly(UNDO);
+    assertThat(importAll().getFirst().conflicts().getFirst()).endsWith(WITHDRAWAL_NOTE);
     assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
   }
 
@@ -393,23 +393,6 @@ class DivergenceTest {
     assertThat(node.catalogue.findRecord(0).version()).isGreaterThan(drillVersion);
     assertThat(other.pollNode(node).isDiverged()).isFalse();
     assertThat(other.divergedRecords).isEmpty();
-  }
-
-  @Test
-  void recordsWithoutAValidSignatureOnlyWithdraw() throws Exception {
-    CatalogueEntry film = node.publishTitle("film", 1);
-    List<String> writeIds = node.readSnapshot(signer).getFirst().writeIds();
-    var deletion =
-        new SignedTitleRecord(
-            new TitleRecord(film, DELETED, 0, 5), "", List.of(writeIds.getFirst(), "next"));
-    CatalogueEntry entry = MockControlGroup.createRegistration("series", 2).createEntry(1_000_000);
-    var publication = new SignedTitleRecord(TitleRecord.fromEntry(entry), "", List.of("last"));
-    node.divergence.recordReport(
-        new DivergenceReport("server-1", List.of(deletion, publication)), signer);
-
-    assertThat(importAll()).allMatch(title -> title.conflicts().getFirst().contains("no key"));
-    assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
-    assertThat(node.publishTitle("series", 3).title().id()).isOne();
   }
 
   @Test
@@ -511,6 +494,39 @@ class DivergenceTest {
     assertThat(importAll().getFirst().commands())
         .containsExactly("sowatch publish --name=film 1.title.22222222.discarded");
     assertThat(node.readStates("film")).isEmpty();
+  }
+
+  @Test
+  void lostDeletionStopsTheTitleThatItsHistoryHadReplaced() throws Exception {
+    node.publishTitle("film", 1);
+    ControlTable.Page backup = group.table.readAll();
+    node.publishTitle("film", 2);
+    node.changeState("film", DELETED);
+    loseWrites(server, backup, true);
+    node.publishTitle("film", 1);
+    server.pollNode(node);
+    assertThat(node.divergence.findReportedWithdrawals().keySet()).containsExactly("film");
+
+    importAll();
+
+    assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
+  }
+
+  @Test
+  void titleWithManyPublicationsStillFollowsTheDeletionOfItsName() throws Exception {
+    node.publishTitle("film", 1);
+    node.changeState("film", DELETED);
+    ControlTable.Page backup = group.table.readAll();
+    for (int count = 0; count <= SignedTitleRecord.MAX_WRITE_ID_COUNT; count++) {
+      node.publishTitle("film", 2);
+    }
+    loseWrites(server, backup, true);
+    server.pollNode(node);
+    assertThat(node.catalogue.getUnavailableIds()).containsExactly(0);
+
+    importAll();
+
+    assertThat(node.readStates("film")).containsExactly(DELETED, AVAILABLE);
   }
 
   @Test
