@@ -23,6 +23,12 @@ final class Download extends Alarm {
 
   Outcome outcome = Outcome.CONNECTING;
   boolean isCorrupt;
+  long instantEndMs;
+
+  void complete() {
+    outcome = Outcome.SOUND;
+    receivedBytes = transfer.getLength();
+  }
 
   private double baseBytes;
   private double bytesPerMs;
