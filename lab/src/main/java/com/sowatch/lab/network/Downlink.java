@@ -19,22 +19,9 @@ final class Downlink {
   /** How long the SDK keeps an idle connection to a server. */
   private static final int IDLE_TIMEOUT_MS = 10_000;
 
-  /** Instant transfers may put a viewer this far ahead of its link. */
-  private static final int MAX_ADVANCE_MS = 2_000;
-
   private final ViewerHost viewer;
   private final List<Download> downloads = new ArrayList<>(2);
   private double capacity;
-  private long busyEndMs;
-
-  @Nullable Download findInstantDownload() {
-    for (int i = 0; i < downloads.size(); i++) {
-      if (downloads.get(i).instantEndMs > 0) {
-        return downloads.get(i);
-      }
-    }
-    return null;
-  }
 
   // The latest server that has sent a whole piece, and when its connection closes.
   private long connectedSourceId;
@@ -77,19 +64,7 @@ final class Downlink {
       download.outcome = Outcome.UNREACHABLE;
     } else if (download.sourceBytesPerMs > 0) {
       group.recorder.getMeasurements().add(Metric.COMPUTED_TRANSFERS, nowMs, 1);
-      long firstByteMs = arrivalMs + roundTripMs / 2;
-      long endMs =
-          FairShare.computeEndMs(
-              firstByteMs,
-              transfer.getLength(),
-              Math.min(download.sourceBytesPerMs, download.maxBytesPerMs));
-      if (busyEndMs - nowMs <= MAX_ADVANCE_MS) {
-        busyEndMs = Math.max(busyEndMs, nowMs) + endMs - nowMs;
-        download.instantEndMs = nowMs;
-      } else {
-        busyEndMs = Math.max(busyEndMs, endMs + 1);
-        download.computeProgress(firstByteMs);
-      }
+      download.computeProgress(arrivalMs + roundTripMs / 2);
     } else {
       group.sendTransferMessage(
           new TransferMessage.Request(

@@ -23,12 +23,6 @@ final class Download extends Alarm {
 
   Outcome outcome = Outcome.CONNECTING;
   boolean isCorrupt;
-  long instantEndMs;
-
-  void complete() {
-    outcome = Outcome.SOUND;
-    receivedBytes = transfer.getLength();
-  }
 
   private double baseBytes;
   private double bytesPerMs;

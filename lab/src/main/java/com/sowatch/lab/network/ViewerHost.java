@@ -323,17 +323,13 @@ final class ViewerHost extends Host implements ViewerEnvironment {
       failDownload(download, FailureKind.CORRUPT, nowMs);
       return;
     }
-    finishDownload(download, nowMs, nowMs);
-    poll(nowMs);
-  }
-
-  private void finishDownload(Download download, long endMs, long nowMs) {
     endDownload(download, null, nowMs);
     boolean isVerified = true;
     for (Transfer segment = download.transfer; segment != null; segment = segment.getPrevious()) {
       isVerified &= !Download.findDownload(segment).isCorrupt;
     }
-    logic.onTransferFinished(download.transfer, isVerified, getLocalTime(endMs));
+    logic.onTransferFinished(download.transfer, isVerified, getLocalTime(nowMs));
+    poll(nowMs);
   }
 
   @Override
@@ -406,15 +402,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
 
   @Override
   long pollLogic(long nowMs) {
-    while (true) {
-      long nextMs = logic.poll(getLocalTime(nowMs));
-      Download download = isProtocolViewer ? downlink.findInstantDownload() : null;
-      if (download == null) {
-        return nextMs;
-      }
-      download.complete();
-      finishDownload(download, download.instantEndMs, nowMs);
-    }
+    return logic.poll(getLocalTime(nowMs));
   }
 
   @Override
