@@ -317,6 +317,10 @@ final class ViewerHost extends Host implements ViewerEnvironment {
       download.setAlarm(group.wheel, pauseEndMs); // The piece waits in the socket's buffer.
       return;
     }
+    if (download.hasLostSourceRate()) {
+      failDownload(download, FailureKind.UNREACHABLE, nowMs);
+      return;
+    }
     if (profile.behaviour() == Behaviour.FALSE_ACCUSATIONS
         && !download.isCorrupt
         && !PeerIds.isServer(download.sourceId)) {
