@@ -25,6 +25,10 @@ abstract class Alarm implements TimerWheel.Task {
     alarmMs = NEVER;
   }
 
+  final long getAlarmMs() {
+    return alarmMs;
+  }
+
   final boolean isSetTo(long timeMs) {
     return timeMs == alarmMs;
   }

@@ -91,6 +91,14 @@ final class Downlink {
     return null;
   }
 
+  /** Returns the running download if there is exactly one, and it is computed. */
+  @Nullable Download findOnlyComputedDownload() {
+    Download download = downloads.size() == 1 ? downloads.getFirst() : null;
+    return download != null && download.sourceBytesPerMs > 0 && download.outcome == Outcome.SOUND
+        ? download
+        : null;
+  }
+
   List<Download> getDownloads() {
     return List.copyOf(downloads);
   }

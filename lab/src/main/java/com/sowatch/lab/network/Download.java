@@ -89,11 +89,6 @@ final class Download extends Alarm {
         FairShare.computeEndMs(baseMs, transfer.getLength() - baseBytes, bytesPerMs));
   }
 
-  /** Returns whether the source of a computed transfer has left or failed since its start. */
-  boolean hasLostSourceRate() {
-    return sourceBytesPerMs > 0 && viewer.group.sourceRates.getBytesPerMs(sourceId) == 0;
-  }
-
   /** Fixes the received bytes at their current value. */
   void stop(long nowMs) {
     baseBytes = getReceivedBytes(nowMs);

@@ -79,6 +79,14 @@ abstract sealed class Host extends Alarm implements TrackerTransport
     }
   }
 
+  /** Updates the rate now, and at {@code timeMs} if the run lasts until then. */
+  final void scheduleRateWithdrawal(long timeMs) {
+    updateSourceRate(group.getNowMs());
+    if (group.sourceRates.getBytesPerMs(peerId) > 0 && timeMs < group.world.scenario().getEndMs()) {
+      group.wheel.schedule(timeMs, this::updateSourceRate);
+    }
+  }
+
   /** Withdraws the rate while leases from before {@code faultEndMs} can fail at this source. */
   final void suspendSourceRate(long faultEndMs) {
     long endMs = faultEndMs + Timing.LEASE_MS;

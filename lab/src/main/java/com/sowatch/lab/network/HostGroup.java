@@ -92,6 +92,9 @@ public final class HostGroup {
    */
   final RandomGenerator random;
 
+  /** The time of the viewer that is in {@link RunAhead#runAlarms}, and else 0. */
+  long aheadMs;
+
   private final DatagramReplayer replayer;
   private final JoinLimiter joinLimiter;
   private @Nullable DemandLog demandLog;
@@ -218,7 +221,7 @@ public final class HostGroup {
   }
 
   public long getNowMs() {
-    return wheel.getNowMs();
+    return Math.max(wheel.getNowMs(), aheadMs);
   }
 
   public Diagnostics getDiagnostics() {

@@ -20,7 +20,7 @@ public final class HostPrefetcher {
 
   private static final String HOST_PATHS =
       """
-      identity.address clock downlink.downloads probe profile inventory.reportedRuns.*
+      identity.address clock runAhead downlink.downloads probe profile inventory.reportedRuns.*
       inventory.expiringKeys inventory.listener recorder.cache.ranges
       recorder.playback.fetches.records.* inventory.recentPieces.bounds
       inventory.pinnedStartPieces inventory.retention.entries router.entries
@@ -56,6 +56,15 @@ public final class HostPrefetcher {
           ViewerHost.class,
           "uplink.uploads.* uplink.gate.slots.* inventory.recentPieces inventory.otherPieces"
               + " profile identity.address clock");
+
+  private final Prefetcher.Node departures =
+      prefetcher.defineGraph(
+          RunAhead.Departure.class,
+          """
+          exchange.offer.update.holdings.*.items exchange.demand exchange.usage.leases.*
+          viewer.identity.address viewer.recorder.links.records.* viewer.recorder.cache.ranges
+          viewer.recorder.lists.leases.records.*
+          """);
 
   private HostPrefetcher() {}
 
@@ -93,6 +102,8 @@ public final class HostPrefetcher {
   private void addRoots(Object task, long timeMs) {
     if (task instanceof HostGroup.ReplyDelivery delivery) {
       addViewer(delivery.group().hosts.findBySerial(delivery.peerId()));
+    } else if (task instanceof RunAhead.Departure) {
+      departures.addObject(task);
     } else if (task instanceof HostGroup.LogicCall call) {
       addViewer(call.group().hosts.findBySerial(call.peerId()));
     } else if (task instanceof HostGroup.MessageDelivery delivery) {

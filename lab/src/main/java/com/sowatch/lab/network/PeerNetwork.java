@@ -57,6 +57,7 @@ final class PeerNetwork {
 
   void sendPunch(ViewerHost sender, Endpoint target, long leaseId, boolean isHopLimited) {
     countEvent(Metric.PUNCHES);
+    sender.runAhead.expectInput();
     if (isHopLimited) {
       sender.translateOutbound(target);
     } else {
@@ -66,6 +67,7 @@ final class PeerNetwork {
 
   void openPath(ViewerHost viewer, Path path) {
     countEvent(Metric.PATHS);
+    viewer.runAhead.expectInput();
     var connection = new Connection(viewer, path, group.takeTransferId());
     path.setAttachment(connection);
     handshakesById.put(connection.id, connection);
@@ -102,7 +104,7 @@ final class PeerNetwork {
     }
     switch (packet.kind()) {
       case PUNCH -> {
-        host.logic.onPunch(packet.value(), packet.origin(), host.getLocalTime(nowMs));
+        host.logic.onPunch(packet.value(), packet.origin(), host.getLogicTime(nowMs));
         host.poll(nowMs);
       }
       case QUIC_HELLO -> acceptHandshake(host, packet, Packet.Kind.QUIC_ACCEPT);
@@ -112,7 +114,7 @@ final class PeerNetwork {
         if (connection != null && connection.viewer == host) {
           handshakesById.remove(connection.id);
           connection.sourceEndpointHash = (int) packet.value();
-          host.logic.onPathOpened(connection.path, host.getLocalTime(nowMs));
+          host.logic.onPathOpened(connection.path, host.getLogicTime(nowMs));
           host.poll(nowMs);
         }
       }

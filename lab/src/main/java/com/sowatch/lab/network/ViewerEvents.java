@@ -77,8 +77,9 @@ final class ViewerEvents {
   }
 
   private void applyEvent(ViewerEvent event, ViewerHost viewer, long nowMs) {
-    if (nowMs < viewer.pauseEndMs) {
-      scheduleEvent(event, viewer, viewer.pauseEndMs);
+    long resumeMs = Math.max(viewer.pauseEndMs, viewer.runAhead.getReachedMs() + 1);
+    if (nowMs < resumeMs) {
+      scheduleEvent(event, viewer, resumeMs);
       return;
     }
     switch (event) {

@@ -46,6 +46,9 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   /** 192.168.0.2. No two viewers share a router, so none can use it. */
   private static final int PRIVATE_ADDRESS = 0xc0a8_0002;
 
+  /** So early that no computed transfer lasts until the session ends, which would fail it. */
+  private static final int RATE_WITHDRAWAL_LEAD_MS = RunAhead.MAX_ADVANCE_MS + 2_000;
+
   /** See {@link HostPrefetcher}. */
   final @Nullable Object[] footprint = new Object[HostPrefetcher.FOOTPRINT_LENGTH];
 
@@ -53,6 +56,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   final PieceInventory inventory;
   final ViewerProbe probe;
   final boolean isProtocolViewer;
+  final RunAhead runAhead = new RunAhead(this);
   ViewerProfile profile;
   Session session;
   long mapVersion;
@@ -109,8 +113,13 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     logic =
         group.logicFactory.createLogic(
             new ViewerLogic.Context(group, peerId, settings, start, inventory, this, recorder),
-            getLocalTime(nowMs));
+            getLogicTime(nowMs));
     reportSlotRate();
+  }
+
+  /** Returns the time for a call of the logic, which never falls. */
+  long getLogicTime(long nowMs) {
+    return getLocalTime(Math.max(nowMs, runAhead.getReachedMs()));
   }
 
   private void reportSlotRate() {
@@ -137,7 +146,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
       isJoined = false;
       // The viewers of an event ignore the join rate, which is the harder case for trackers.
       if (isResident) {
-        logic.delayJoin(group.drawJoinDelayMs(titleId, nowMs), getLocalTime(nowMs));
+        logic.delayJoin(group.drawJoinDelayMs(titleId, nowMs), getLogicTime(nowMs));
       }
       logic.applyDescriptor(
           group
@@ -147,16 +156,17 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     }
     // The logic first cancels its transfers, which belong to the previous playback.
     int piece = step.getPieceAt(nowMs);
-    logic.play(step.title(), piece, getLocalTime(nowMs));
+    logic.play(step.title(), piece, getLogicTime(nowMs));
     recorder.onPlay(step.title(), piece, nowMs);
     probe.onPlay(titleId, piece);
+    scheduleRateWithdrawal(session.endMs() - RATE_WITHDRAWAL_LEAD_MS);
     poll(nowMs);
     HostPrefetcher.updateFootprint(this);
   }
 
   void leave(boolean withNotice, long nowMs) {
     if (withNotice) {
-      logic.leave(getLocalTime(nowMs));
+      logic.leave(getLogicTime(nowMs));
       pollLogic(nowMs);
     } else {
       logic.onCrash();
@@ -217,7 +227,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     updateSourceRate(nowMs);
     if (haveSlotsChanged) {
       recorder.onSlotCountChanged(profile.slotCount(), nowMs);
-      logic.setSlotCount(profile.slotCount(), getLocalTime(nowMs));
+      logic.setSlotCount(profile.slotCount(), getLogicTime(nowMs));
     }
     poll(nowMs);
   }
@@ -295,7 +305,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     }
     logic.onTrackerMessage(
         target == null ? group.peerNetwork.replaceSharedSocket(message, mapping) : message,
-        getLocalTime(nowMs));
+        getLogicTime(nowMs));
     poll(nowMs);
   }
 
@@ -317,10 +327,6 @@ final class ViewerHost extends Host implements ViewerEnvironment {
       download.setAlarm(group.wheel, pauseEndMs); // The piece waits in the socket's buffer.
       return;
     }
-    if (download.hasLostSourceRate()) {
-      failDownload(download, FailureKind.UNREACHABLE, nowMs);
-      return;
-    }
     if (profile.behaviour() == Behaviour.FALSE_ACCUSATIONS
         && !download.isCorrupt
         && !PeerIds.isServer(download.sourceId)) {
@@ -332,8 +338,9 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     for (Transfer segment = download.transfer; segment != null; segment = segment.getPrevious()) {
       isVerified &= !Download.findDownload(segment).isCorrupt;
     }
-    logic.onTransferFinished(download.transfer, isVerified, getLocalTime(nowMs));
+    logic.onTransferFinished(download.transfer, isVerified, getLogicTime(nowMs));
     poll(nowMs);
+    runAhead.runAlarms(downlink, nowMs);
   }
 
   @Override
@@ -342,6 +349,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
       followSession(nowMs);
     } else {
       poll(nowMs);
+      runAhead.runAlarms(downlink, nowMs);
     }
   }
 
@@ -376,7 +384,9 @@ final class ViewerHost extends Host implements ViewerEnvironment {
 
   @Override
   double computeSourceMbit() {
-    return profile.behaviour() == Behaviour.NORMAL && profile.slotCount() > 0
+    return profile.behaviour() == Behaviour.NORMAL
+            && profile.slotCount() > 0
+            && group.getNowMs() < session.endMs() - RATE_WITHDRAWAL_LEAD_MS
         ? profile.uplinkMbit() * profile.estimateFreeUplinkShare(1)
         : 0;
   }
@@ -389,6 +399,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   @Override
   void applyReply(Reply reply, long nowMs) {
     probe.onReply(reply, nowMs);
+    runAhead.onReply(reply.list() != null);
     isJoined |= reply.list() != null;
     leavesIfShed &= reply.acknowledgement() == null;
     if (leavesIfShed
@@ -396,17 +407,18 @@ final class ViewerHost extends Host implements ViewerEnvironment {
         && reply.refusal().reason() == RefusalReason.OVERLOADED) {
       leave(false, nowMs);
     } else {
-      logic.onTrackerMessage(reply, getLocalTime(nowMs));
+      logic.onTrackerMessage(reply, getLogicTime(nowMs));
       poll(nowMs);
       if (reply.list() != null) {
         HostPrefetcher.updateFootprint(this);
       }
+      runAhead.runAlarms(downlink, nowMs);
     }
   }
 
   @Override
   long pollLogic(long nowMs) {
-    return logic.poll(getLocalTime(nowMs));
+    return logic.poll(getLogicTime(nowMs));
   }
 
   @Override
@@ -416,12 +428,17 @@ final class ViewerHost extends Host implements ViewerEnvironment {
 
   @Override
   public void send(Endpoint tracker, Exchange exchange) {
+    runAhead.sendExchange(tracker, exchange);
+  }
+
+  void recordExchange(Endpoint tracker, Exchange exchange) {
     probe.onExchange(exchange, group.getNowMs());
     super.send(tracker, exchange);
   }
 
   @Override
   public void sendProbe(Endpoint tracker, Probe probe) {
+    runAhead.expectInput();
     transmitProbe(tracker, probe);
   }
 
@@ -461,6 +478,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
 
   @Override
   public void requestDescriptor() {
+    runAhead.expectInput();
     group.wheel.schedule(
         group.getNowMs() + DESCRIPTOR_DELAY_MS,
         nowMs -> {
@@ -477,7 +495,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
         group.getNowMs() + DESCRIPTOR_DELAY_MS,
         nowMs -> {
           if (listIndex >= 0) {
-            logic.onCopyGranted(group.world.titles().getTitle(copiedTitleId), getLocalTime(nowMs));
+            logic.onCopyGranted(group.world.titles().getTitle(copiedTitleId), getLogicTime(nowMs));
             poll(nowMs);
           }
         });
@@ -532,7 +550,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   private void applyDescriptor(long nowMs) {
     // A storm's viewer exists only if its descriptor had no delay.
     int delayMs = isJoined || leavesIfShed ? 0 : group.drawJoinDelayMs(titleId, nowMs);
-    logic.delayJoin(delayMs, getLocalTime(nowMs));
+    logic.delayJoin(delayMs, getLogicTime(nowMs));
     logic.applyDescriptor(
         group
             .world
@@ -547,7 +565,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
 
   private void failDownload(Download download, FailureKind failure, long nowMs) {
     endDownload(download, failure, nowMs);
-    logic.onTransferFailed(download.transfer, failure, getLocalTime(nowMs));
+    logic.onTransferFailed(download.transfer, failure, getLogicTime(nowMs));
     poll(nowMs);
   }
 
