@@ -44,7 +44,11 @@ final class SourceRatesTest implements HostRuntime {
 
   @Test
   void everyTableHasTheRatesOfExactlyTheHealthySources() {
-    List<ViewerHost> viewers = groups.stream().flatMap(group -> group.viewers.stream()).toList();
+    List<ViewerHost> viewers =
+        groups.stream()
+            .flatMap(group -> group.viewers.stream())
+            .filter(viewer -> viewer.session.endMs() > nowMs + 5_000)
+            .toList();
 
     assertThat(viewers).anyMatch(viewer -> viewer.profile.behaviour() == Behaviour.CORRUPT);
     assertThat(viewers).allSatisfy(viewer -> assertRate(viewer, isHealthySource(viewer)));
@@ -52,7 +56,7 @@ final class SourceRatesTest implements HostRuntime {
 
   @Test
   void departureRemovesTheRate() {
-    ViewerHost source = findLastingSource();
+    ViewerHost source = findSource(100_000, Long.MAX_VALUE);
 
     source.leave(false, nowMs);
     runFor(10);
@@ -61,8 +65,17 @@ final class SourceRatesTest implements HostRuntime {
   }
 
   @Test
+  void rateEndsBeforeTheSessionDoes() {
+    ViewerHost source = findSource(nowMs + 10_000, 90_000);
+
+    runFor(source.session.endMs() - 3_000 - nowMs);
+
+    assertRate(source, false);
+  }
+
+  @Test
   void pauseRemovesTheRateUntilItsLeasesHaveExpired() {
-    ViewerHost source = findLastingSource();
+    ViewerHost source = findSource(100_000, Long.MAX_VALUE);
 
     source.pause(nowMs + 1_000, nowMs);
     runFor(1_000 + Timing.LEASE_MS);
@@ -76,9 +89,12 @@ final class SourceRatesTest implements HostRuntime {
     assertThat(tables).allMatch(table -> (table.getBytesPerMs(source.peerId) > 0) == isExpected);
   }
 
-  private ViewerHost findLastingSource() {
+  private ViewerHost findSource(long minEndMs, long maxEndMs) {
     return groups.getLast().viewers.stream()
-        .filter(viewer -> isHealthySource(viewer) && viewer.session.endMs() > 100_000)
+        .filter(viewer ->
+            isHealthySource(viewer)
+                && viewer.session.endMs() > minEndMs
+                && viewer.session.endMs() < maxEndMs)
         .findFirst()
         .orElseThrow();
   }

@@ -36,6 +36,21 @@ class FaultScheduleTest {
   }
 
   @Test
+  void promisesHoldUnderRandomFaultsWithProtocolViewers() throws IOException {
+    Scenario base =
+        ScenarioLoader.loadScenario(Path.of("../scenarios/fault-base.yaml"))
+            .withProtocolViewerShare(0.7);
+
+    LongStream.rangeClosed(1, 10)
+        .parallel()
+        .mapToObj(seed -> FaultRun.runSchedule(base, seed))
+        .forEach(run -> {
+          assertThat(run.failures()).withFailMessage(run::formatDetails).isEmpty();
+          assertThat(run.checkedListingCount()).isGreaterThan(100);
+        });
+  }
+
+  @Test
   void overloadEndsWithTheFaultsOfSchedulesWithACrowd() throws IOException {
     assertLoadedSchedulesPass(102_985, 103_986, 104_203);
   }
