@@ -352,7 +352,9 @@ public final class HostGroup {
   void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange) {
     exchangeCount++;
     runtime.sendExchange(sender, tracker, exchange, getNowMs());
-    replayer.captureExchange(sender.peerId(), tracker, exchange, getNowMs());
+    if (sender.originPort() != HostIdentity.OVER_HTTPS) {
+      replayer.captureExchange(sender.peerId(), tracker, exchange, getNowMs());
+    }
   }
 
   void sendTransferMessage(TransferMessage message) {

@@ -6,7 +6,6 @@ import com.sowatch.lab.check.RecorderSettings;
 import com.sowatch.lab.check.RunRecorder;
 import com.sowatch.lab.check.TestScenarios;
 import com.sowatch.lab.scenario.ReplayDatagrams;
-import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -25,14 +24,36 @@ final class DatagramReplayerTest implements HostRuntime {
   private final ReplayDatagrams event =
       new ReplayDatagrams(
           Duration.ZERO, Duration.ofMillis(DURATION_MS), 1, Duration.ofMillis(MAX_DELAY_MS));
-  private final Scenario scenario =
-      TestScenarios.loadScenario("small.yaml").withTimeline(List.of(event));
-  private final World world = World.createWorld(scenario, 1);
-  private final long startMs = scenario.getStartMs(event);
+  private World world = createWorld("small.yaml");
+  private long startMs;
+  private int httpsExchangeCount;
   private long lastCopyMs;
 
   @Test
   void eachExchangeOfThePeriodIsSentAgainFromAnotherAddress() {
+    runGroup();
+
+    assertThat(copies).hasSizeGreaterThan(20).containsExactlyInAnyOrderElementsOf(originals);
+    assertThat(lastCopyMs - startMs)
+        .isBetween((long) DURATION_MS, (long) DURATION_MS + MAX_DELAY_MS);
+  }
+
+  @Test
+  void exchangesOverHttpsAreNotCopied() {
+    world = createWorld("routers.yaml");
+
+    runGroup();
+
+    assertThat(httpsExchangeCount).isPositive();
+    assertThat(copies).containsExactlyInAnyOrderElementsOf(originals);
+  }
+
+  private World createWorld(String name) {
+    return World.createWorld(TestScenarios.loadScenario(name).withTimeline(List.of(event)), 1);
+  }
+
+  private void runGroup() {
+    startMs = world.scenario().getStartMs(event);
     long endMs = startMs + DURATION_MS + 2 * MAX_DELAY_MS;
     var recorder =
         new RunRecorder(
@@ -40,10 +61,6 @@ final class DatagramReplayerTest implements HostRuntime {
 
     new HostGroup(world, 0, 1, this, recorder.getPartition(0), ViewerLogic.Factory.SOWATCH)
         .runUntil(endMs);
-
-    assertThat(copies).hasSizeGreaterThan(20).containsExactlyInAnyOrderElementsOf(originals);
-    assertThat(lastCopyMs - startMs)
-        .isBetween((long) DURATION_MS, (long) DURATION_MS + MAX_DELAY_MS);
   }
 
   @Override
@@ -57,7 +74,11 @@ final class DatagramReplayerTest implements HostRuntime {
       copies.add(exchange);
       lastCopyMs = nowMs;
     } else if (nowMs >= startMs && nowMs < startMs + DURATION_MS) {
-      originals.add(exchange);
+      if (sender.originPort() == HostIdentity.OVER_HTTPS) {
+        httpsExchangeCount++;
+      } else {
+        originals.add(exchange);
+      }
     }
   }
 
