@@ -9,6 +9,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -35,6 +36,11 @@ import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 public final class ConfigLoader extends RecordBinder {
   private static final Pattern ENDPOINT_PATTERN = Pattern.compile("(\\[.+]|[^:]+):\\d+");
 
+  /** Matches NAME=VALUE of the variables that Kubernetes sets for each Service of a namespace. */
+  private static final Pattern SERVICE_VARIABLE_PATTERN =
+      Pattern.compile(
+          "\\w+_(SERVICE_(HOST|PORT\\w*)=|PORT_\\d+_(TCP|UDP|SCTP)\\w*=|PORT=(tcp|udp|sctp)://).*");
+
   private final Path file;
   private final Map<String, String> environment;
   private final Set<String> knownVariables = new HashSet<>();
@@ -42,7 +48,11 @@ public final class ConfigLoader extends RecordBinder {
   private ConfigLoader(Path file, Map<String, String> environment) {
     super(Integer.MIN_VALUE, Integer.MAX_VALUE);
     this.file = file;
-    this.environment = environment;
+    this.environment = new HashMap<>(environment);
+    this.environment
+        .entrySet()
+        .removeIf(entry ->
+            SERVICE_VARIABLE_PATTERN.matcher(entry.getKey() + "=" + entry.getValue()).matches());
   }
 
   /** Loads {@code file} with the overrides in this process's environment. */
@@ -61,7 +71,7 @@ public final class ConfigLoader extends RecordBinder {
     var loader = new ConfigLoader(file, environment);
     String prefix = "SOWATCH_" + role.toUpperCase(Locale.ROOT) + "_";
     Node document = loader.applyOverrides("", prefix, type, YamlNodes.parseFile(file));
-    for (String variable : environment.keySet()) {
+    for (String variable : loader.environment.keySet()) {
       if (variable.startsWith(prefix) && !loader.knownVariables.contains(variable)) {
         throw new IllegalArgumentException(variable + " names no setting of a " + role);
       }

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.common.FlowStyle;
@@ -27,6 +29,8 @@ import org.snakeyaml.engine.v2.schema.CoreSchema;
 
 /** Reads and merges YAML nodes, which remember their file and line. */
 public final class YamlNodes {
+  private static final Pattern UNICODE_SPACE_PATTERN = Pattern.compile("[\\p{Zs}&&[^ ]]");
+
   private YamlNodes() {}
 
   /** Parses a file in UTF-8, or in UTF-16 with a byte order mark. An empty file is a null node. */
@@ -121,7 +125,8 @@ public final class YamlNodes {
           .orElseGet(() -> createNull(origin));
     } catch (MarkedYamlEngineException e) {
       // The full message quotes the file, which may be a secret that was passed by mistake.
-      throw new ConfigException(e.getProblemMark(), "invalid YAML: " + e.getProblem());
+      throw new ConfigException(
+          e.getProblemMark(), "invalid YAML: " + e.getProblem() + describeUnicodeSpace(content));
     } catch (YamlEngineException e) {
       String problem =
           e.getCause() instanceof CharacterCodingException
@@ -129,6 +134,17 @@ public final class YamlNodes {
               : e.getMessage();
       throw new ConfigException(createMark(origin), "invalid YAML: " + problem);
     }
+  }
+
+  /** Such a space, usually pasted from a web page, looks like an ordinary one in an editor. */
+  private static String describeUnicodeSpace(byte[] content) {
+    String text = new String(content, UTF_8);
+    Matcher space = UNICODE_SPACE_PATTERN.matcher(text);
+    return space.find()
+        ? "; line %d has U+%04X, which YAML does not treat as a space"
+            .formatted(
+                text.substring(0, space.end()).lines().count(), text.codePointAt(space.start()))
+        : "";
   }
 
   /** Returns a position without a line. */

@@ -94,6 +94,29 @@ class ConfigLoaderTest {
   }
 
   @Test
+  void variablesOfKubernetesServicesAreIgnored() throws IOException {
+    var environment =
+        Map.of(
+            "SOWATCH_TEST_SERVICE_HOST", "10.0.0.1",
+            "SOWATCH_TEST_SERVICE_PORT_ADMIN", "7402",
+            "SOWATCH_TEST_PORT", "tcp://10.0.0.1:7402",
+            "SOWATCH_TEST_PORT_7400_UDP_PROTO", "udp",
+            "SOWATCH_TEST_BACKUP_SERVICE_HOST", "10.0.0.2",
+            "SOWATCH_TEST_BACKUP_PORT", "tcp://10.0.0.2:80");
+
+    assertThat(loadText("slot_count: 1", environment))
+        .isEqualTo(loadText("slot_count: 1", Map.of()));
+    assertThatThrownBy(() -> loadText("slot_count: 1", Map.of("SOWATCH_TEST_PORT", "80")))
+        .hasMessageStartingWith("SOWATCH_TEST_PORT names no setting");
+  }
+
+  @Test
+  void errorNamesANoBreakSpace() {
+    assertThatThrownBy(() -> loadText("ids: []\nslot_count:\u00a01\nlabel: a", Map.of()))
+        .hasMessageContaining("line 2 has U+00A0");
+  }
+
+  @Test
   void writtenFileIsReadBackUnchanged() throws IOException {
     Config config = loadText("slot_count: 1\nlabel: '007'", Map.of());
     Path copy = directory.resolve("copy.yaml");

@@ -51,14 +51,21 @@ final class CsvTable {
   private final Charset charset;
   private final List<String> columnNames;
   private final boolean isNumbered;
+  private final int optionalIndex;
 
   private record Header(
       char separator, long lineNumber, List<String> names, List<Integer> columnIndexes) {}
 
-  /** The trimmed values of the requested columns, none of them empty. */
+  /** The trimmed values of the requested columns. Only the optional one may be empty. */
   record Row(List<String> values, char separator) {}
 
   CsvTable(Path file, Charset charset, List<String> columnNames) {
+    this(file, charset, columnNames, -1);
+  }
+
+  /** If the cell of column {@code optionalIndex} is empty, the later values are not checked. */
+  CsvTable(Path file, Charset charset, List<String> columnNames, int optionalIndex) {
+    this.optionalIndex = optionalIndex;
     this.file = file;
     this.charset = charset;
     this.columnNames = normalizeNames(columnNames);
@@ -158,9 +165,13 @@ final class CsvTable {
 
   private void readRow(List<String> fields, Header header, Consumer<Row> consumer) {
     List<String> values = selectValues(fields, header);
-    if (values.contains("")) {
+    int emptyIndex = values.indexOf("");
+    // A truncated row lacks the cell, which is never allowed.
+    if (emptyIndex >= 0
+        && (emptyIndex != optionalIndex
+            || header.columnIndexes().get(emptyIndex) >= fields.size())) {
       throw AltoException.forMissingField(
-          (isNumbered ? "column " : "") + columnNames.get(values.indexOf("")));
+          (isNumbered ? "column " : "") + columnNames.get(emptyIndex));
     }
     if (!isNumbered && hasSurplusValue(fields, header)) {
       throw AltoException.forSyntax("the row has more values than the header has columns");

@@ -60,6 +60,9 @@ public final class PrefixImporter {
   /** The rows whose ISP is a number, minus the others. Counted only without origins. */
   private int numericRowMargin;
 
+  /** The first prefix whose ISP cell is empty, which in a table of origins means AS 0. */
+  private @Nullable String prefixWithoutIsp;
+
   private int unroutedRowCount;
   private int otherOriginCount;
 
@@ -81,7 +84,8 @@ public final class PrefixImporter {
     var importer = new PrefixImporter(columns);
     List<String> columnNames = new ArrayList<>(columns.listAddressColumns());
     columnNames.addAll(columns.listNameColumns());
-    new CsvTable(file, charset, columnNames)
+    new CsvTable(
+            file, charset, columnNames, columns.isp() == null ? -1 : importer.addressColumnCount)
         .forEachRow(row -> {
           importer.readRow(row.values());
           if (maxPidCount == null && importer.groupsByName.size() > NetworkMap.MAX_PID_COUNT) {
@@ -91,6 +95,10 @@ public final class PrefixImporter {
                     + "; fold the smallest with --max-groups");
           }
         });
+    if (importer.prefixWithoutIsp != null && !Boolean.TRUE.equals(importer.hasOrigins)) {
+      throw AltoException.forFieldValue("prefix", importer.prefixWithoutIsp, "has no ISP")
+          .withContext(file.toString());
+    }
     if (importer.groupsByName.isEmpty()) {
       throw AltoException.forSyntax("the table has no rows").withContext(file.toString());
     }
@@ -112,6 +120,11 @@ public final class PrefixImporter {
   private void readRow(List<String> values) {
     List<Prefix> prefixes = parsePrefixes(values);
     List<String> cells = new ArrayList<>(values.subList(addressColumnCount, values.size()));
+    if (cells.getFirst().isEmpty()) {
+      prefixWithoutIsp = Objects.requireNonNullElse(prefixWithoutIsp, values.getFirst());
+      unroutedRowCount++;
+      return;
+    }
     if (hasOrigins == null) {
       firstIsp = cells.getFirst();
       hasOrigins = columns.isp() != null && isNumeric(firstIsp);
@@ -241,7 +254,7 @@ public final class PrefixImporter {
     List<Pid> pids = GroupFolder.foldGroups(groups, maxPidCount);
     List<String> notes = new ArrayList<>();
     if (unroutedRowCount > 0) {
-      notes.add("rows of AS 0, which are skipped: " + unroutedRowCount);
+      notes.add("rows of AS 0 or without an AS, which are skipped: " + unroutedRowCount);
     }
     if (otherOriginCount > 0) {
       notes.add("prefixes repeated with another AS, which keep their first: " + otherOriginCount);

@@ -1,17 +1,20 @@
 package com.sowatch.alto.service;
 
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads server-sent events with the data of each as a stream, since one event can hold a map of a
- * gigabyte. This requires an event's type to precede its data, as in every RFC 8895 example.
+ * gigabyte. Only data that precedes its event's type is buffered.
  */
 final class EventStreamReader {
   private static final int MAX_TEXT_LENGTH = 256;
+  private static final int MAX_BUFFERED_MIB = 16;
 
   /** {@code data} ends with the event, and throws if the connection ends first. */
   record Event(String type, InputStream data) {}
@@ -36,11 +39,20 @@ final class EventStreamReader {
     while (fillBuffer()) {
       if (findDataLine()) {
         isInData = true;
-        return new Event(eventType, data);
+        return eventType.isEmpty() ? bufferEvent() : new Event(eventType, data);
       }
       eventType = "";
     }
     return null;
+  }
+
+  private Event bufferEvent() throws IOException {
+    byte[] bytes = data.readNBytes(MAX_BUFFERED_MIB << 20);
+    if (eventType.isEmpty() && isInData) {
+      throw new IOException(
+          "an event has over " + MAX_BUFFERED_MIB + " MiB of data before its event field");
+    }
+    return new Event(eventType, new SequenceInputStream(new ByteArrayInputStream(bytes), data));
   }
 
   /** Reads up to the value of the next data line, or past the blank line that ends the event. */

@@ -187,6 +187,21 @@ class PrefixImporterTest {
   }
 
   @Test
+  void rowWithoutAnOriginIsSkippedOnlyInATableOfOrigins() throws IOException {
+    var columns = new PrefixColumns("network", null, null, "asn", null, null);
+    String rows = "network,asn\n10.0.0.0/16,\n10.1.0.0/16,AS64500\n10.2.0.0/16,\n";
+
+    var result = readTable(rows, columns, null);
+
+    assertThat(result.network().getPids()).map(Pid::name).containsExactly("AS64500");
+    assertThat(result.notes()).singleElement().asString().endsWith("skipped: 2");
+    assertThatThrownBy(() -> readTable(rows.replace("AS64500", "acme"), columns, null))
+        .hasMessageContaining("10.0.0.0/16", "no ISP");
+    assertThatThrownBy(() -> readTable(rows + "10.3.0.0/1", columns, null))
+        .hasMessageContaining("line 5");
+  }
+
+  @Test
   void inputThatCannotBeReadTwiceIsRejected() {
     assertThatThrownBy(() ->
             PrefixImporter.readPrefixes(Path.of("/dev/null"), UTF_8, PrefixColumns.DEFAULT, null))
