@@ -113,6 +113,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [An audit after the fixes](closing-audit.md)
 - [What the bug fixes cost in tracker CPU](cost-of-fixes.md)
 - [One black-box suite](system-tests.md)
+- [Testing diverged histories](testing-diverged-histories.md)
 
 ## Bugs
 
