@@ -92,6 +92,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Returning devices, and the sessions before a run](earlier-sessions.md)
 - [The promise checker](checker.md)
 - [The load generator of cluster mode](cluster-generator.md)
+- [Protocol viewers](protocol-viewers.md)
 - [Real bytes on an emulated network](bytes-mode.md)
 - [NAT in the lab](nat-lab.md)
 - [Seeded fault schedules](fault-schedules.md)

@@ -1,0 +1,91 @@
+# Protocol viewers
+
+**They load trackers as full viewers do, but the cost target was missed.** It was 6 cores and 5 GB for 1.9M. A protocol viewer costs 80 to 90% of a
+full one's CPU, and almost its 7 KB. No run had more than 500,000 viewers.
+
+## Problem
+The generator needs [15 cores for 2M full viewers](cluster-generator.md), which leaves no room for a crowd or a failover on 32. Cheaper viewers count
+only if the trackers' CPU, the mix of exchanges and the worst 5 s send rate stay within 10%. The tracker protocol is about to change, so a second copy
+of the viewer's logic would drift.
+
+## Where a full viewer's cost goes
+`steady` with 40,000 viewers in full-size swarms, one generator thread with G1, one real tracker, and async-profiler for 25 s. The machine had a load
+average of 50 to 100, and every such run was void by lag. With `ctimer`, samples aliased with the 1 ms loop and gave the socket 1%; `cpu` events did not.
+
+| Part | Share of the thread |
+|---|---|
+| Sealing, system calls, opening, and waking each millisecond | 31% |
+| Prefetching: the cache misses of all other rows | 19% |
+| The fetcher's polls and completions | 18% |
+| Building exchanges, applying replies, and their checks | 14% |
+| Requests and progress at sources | 5% |
+| Timers, scoring and the rest | 13% |
+
+About 7 KB are live for each viewer, in 140 objects. A viewer wakes 5.3 times for each exchange. **I expected transfers between hosts to be the
+main cost; with their prefetching and scoring they are a sixth.** The first row bounds any design that sends real datagrams.
+
+## Options
+CPU is that of the same profile, one run each, with 98% of protocol viewers. The host's speed varied by 10%, so the second figure divides by the
+samples of the datagram path, which no option changes. Repairs are their share of all exchanges in `sim`, with 10,000 viewers of `steady`; they were the
+only purpose that ever differed.
+
+| Option | Thread CPU; normalized | Repairs | Verdict |
+|---|---|---|---|
+| Full viewers | 100%; 100% | 0.69% | |
+| `ViewerAgent` with computed transfers and no scoring (9caafc8b) | 88%; 90% | 0.63% | |
+| The same, and departures fail running transfers | Not measured | 0.70% | |
+| **The same, and alarms fire early** (`RunAhead`) | 79%; 89% | **0.70%** | Chosen |
+| `ViewerAgent` with instant transfers (d49e43f3, removed in 91cf216c) | 76%; 80% | 0.45% | Misses the 10% |
+| `TrackerClient` with a delegate of the lab's own | About 55% (estimate) | | Not built: it copies `ListRequester`, `LeaseTable` and path logic, which hints and relays change |
+| Flat arrays | About 35% (estimate) | | Not built: it copies all link logic too |
+
+**Computed transfers.** `SourceRates` has the rate of each source that would serve every valid ticket. A transfer from any other source, and a direct
+request, uses the full model, so failures are modelled once. A source withdraws its rate 4 s before its session ends, and for a lease's length after
+a fault. Each process has one table, and sources send changes to the others.
+
+**Instant transfers** end in the poll that starts them, and halved the allocation. They lost the repairs that follow no failure: about 500 against
+1,220. Reporting the true end time to the agent changed nothing, nor did timing each source's first 6 transfers (0.46%), or those over 1.5 s (0.49%).
+I first blamed holdings that are reported early, but full viewers with instant sources kept about their rate. The cause is unknown.
+
+**Firing alarms early** keeps every time that the logic sees, and cuts wake-ups by 37% (282,000 to 177,000 in `sim`). Its gain in CPU is within the
+noise here. The heap was about the size of the 300 MB cache, which hides the misses that it avoids. Running ahead while idle too would delay most answers
+to unsolicited messages, such as hints, so I did not.
+
+**Kinds by viewer, not by title.** A split by title makes a crowd all of one kind, gives the first title 9% of the viewers, and fails for devices that cache
+several titles. In mixed swarms, full viewers miss the contention of computed transfers, so a peer's uplink is divided by 1 + 0.25 (slots - 1). The
+median fetch then takes 0.98 to 1.02 s against 0.85; with 0.5 it took 1.14 s. The p90 is equal.
+
+## Calibration
+`sim`, one seed, final code. Each cell has full viewers only, then the protocol viewers of a mixed run. The fault run has a crowd, a cost change,
+departures, a killed tracker and 20 s without trackers. `ProtocolViewerTest` repeats such a comparison, so that a change of the protocol cannot break it unseen.
+
+| Workload, viewers, share | Exchanges a second | Refreshes | Repairs | All datagrams, worst 5 s | Full viewers' server share |
+|---|---|---|---|---|---|
+| `steady`, 10,000, 1 | 0.220, 0.221 | 19.0, 19.0% | 0.69, 0.70% | 0.237, 0.238 | |
+| `homes`, 10,000, 0.9 | 0.256, 0.257 | 14.7, 14.7% | 0.57, 0.57% | 0.279, 0.282 | 4.0, 3.6% |
+| Faults, 8,500, 0.8 | 0.229, 0.230 | 25.9, 26.0% | 7.0, 7.1% | 0.327, 0.329 | 14.3, 13.8% |
+| All of `zone-faults`, 10,000, 0.8, at 9caafc8b | 0.225, 0.225 | 20.9, 21.0% | 3.5, 3.3% | 0.313, 0.318 | 9.5, 9.0% |
+
+100 fault schedules with a share of 0.7 had no violation. With home routers, 3 of 70 reported `live_source`, with full viewers too: the lab replayed
+exchanges over HTTPS as datagrams. It no longer does.
+
+### On 32 idle cores
+`tools/benchmark-trackers 0.25 110 60` at 9caafc8b, before `RunAhead`: 499,088 viewers, real trackers, three alternating runs, no violation.
+
+| Share | Trackers' cores | Generator's cores | Exchanges a second | Refreshes | Repairs | Server share |
+|---|---|---|---|---|---|---|
+| 0 | 4.97, 5.94, 5.58 | 9.5, 11.1, 9.9 | 0.221 to 0.222 | 18.9 to 19.0% | 0.55 to 0.58% | 12.8 to 13.5% |
+| 0.8 | 6.43, 5.37, 6.34 | 10.7, 9.5, 11.3 | 0.223 to 0.224 | 18.7 to 18.8% | 0.58 to 0.62% | 11.8 to 12.2% |
+
+The mix is within 10%. **The trackers' CPU is not shown to be:** its median is 14% higher, and each arm varies by 20%. The generator was no cheaper.
+It took 20 cores for a million viewers, against 8 with the [options for large runs](../docs/lab-cluster.md#large-runs), so I suspect ZGC and its 20 threads. The server share
+is a point too low, for an unknown reason. `zone-faults` has not been compared on real trackers.
+
+## What is left
+A larger saving needs a change of the agent, or a copy of it. If `ListRequester` depended on an interface in place of `PieceFetcher`, the lab could
+supply a fetcher without jobs, and keep all link logic. The instant transfers show that it would have to keep their timing.
+
+## The simulator's heap
+Live bytes for each viewer of `homes`, from one histogram each at 40,000 viewers, without the map: 16.3 KB with compressed references, 19.7 KB without,
+and 17.4 KB with an alignment of 16, which keeps them compressed up to 64 GB. The simulator now uses that, and a young generation of an eighth. 2M viewers then
+need about 35 GB of the 41 GB in the old generation of `-Xmx44g`. That is an extrapolation from the first minute of scoring; the effect on speed was not measured.
