@@ -12,6 +12,7 @@ import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -147,6 +148,7 @@ class DivergenceModelTest {
     return record.state() == DELETED
         || record.withVersion(0).equals(lost.record().withVersion(0))
         || (stored.writeIds().size() == SignedTitleRecord.MAX_WRITE_ID_COUNT
+            && Collections.disjoint(stored.writeIds(), lost.writeIds())
             && record.version() > lost.record().version());
   }
 
