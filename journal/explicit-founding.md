@@ -28,7 +28,7 @@ Without the pin, a control group that needs this seed never forms, and nothing i
 **Repetition.** CockroachDB fails a second `init`, so a script cannot tell its own interrupted attempt from an existing cluster. Always succeeding would invite `init` into playbooks.
 A repetition succeeds only with the same backup and before the first admin write, which is exactly when the state is the requested one.
 
-**A trap.** A first leader that misses one member's report starts a new epoch, which would skip 60,000 title ids on a busy machine. For a first table it waits for all members instead.
+**A trap.** A first leader that misses one member's report starts a new epoch, which would skip 60,000 title ids on a busy machine. An empty group now waits for all members instead. I first did so only for a first table; a tester then showed emptied founders continuing from a stale copy while the member with the current one was down. `node recover` ends the wait.
 
 **Measured.** `restore/interrupted_init_is_safe_to_repeat.py` kills the command and all trackers at eight stages, with 5,000 titles and a map. No read showed a part, and each repetition gave the whole.
 `SeedsTest` has the interleavings; all three fail without the nonces.

@@ -237,6 +237,35 @@ class MembershipFaultTest {
     assertThat(exportCosts(maps)).contains(":60");
   }
 
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void emptiedControlGroupWaitsForEveryCopyOrARecovery() throws Exception {
+    cluster.addTracker();
+    cluster.addTracker();
+    waitForTrackers(5);
+    var runner = CommandRunner.forCluster(cluster);
+    runner.runCommand("policy", "server-price", 7);
+    assertThat(readPolicy(cluster.getTracker(4))).contains("server_price=7");
+    cluster.getTracker(4).stop();
+    cluster.getTrackers().forEach(LocalTracker::kill);
+    for (LocalTracker tracker : cluster.getTrackers().subList(0, 3)) {
+      tracker.emptyDisk();
+      tracker.start();
+    }
+    cluster.getTracker(4).start();
+    cluster.waitForStatus(status -> status.groups().getLast().leaderId() > 0);
+
+    try (AdminClient client = createClient(cluster.getTracker(1))) {
+      assertThatIOException().isThrownBy(() -> client.getJson("/v1/policy", Map.class));
+    }
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .untilAsserted(() -> runner.runCommand("node", "recover", 5, "--accept-data-loss"));
+
+    runner.runCommand("policy", "copy-budget", 5);
+    assertThat(readPolicy(cluster.getTracker(1))).contains("server_price=7");
+  }
+
   private String readPolicy(LocalTracker tracker) throws IOException {
     try (AdminClient client = createClient(tracker)) {
       return client.getJson("/v1/policy", Map.class).toString();

@@ -98,7 +98,13 @@ public final class Catalogue {
   }
 
   /** The result of a request that has already committed, whatever became of the name since. */
-  private CatalogueEntry findRegisteredEntry(TitleRegistration registration) {
+  private CatalogueEntry findRegisteredEntry(TitleRegistration requested) {
+    // The title may have been stored under an equivalent name, and deleted since.
+    TitleRegistration registration =
+        requested.withName(
+            index
+                .getNames()
+                .resolveName(requested.name(), name -> !index.listRecords(name).isEmpty()));
     List<TitleRecord> records = index.listRecords(registration.name());
     return records.reversed().stream()
         .filter(record -> record.entry().equals(registration.createEntry(record.getId())))

@@ -69,11 +69,13 @@ final class ControlRecovery {
       if (recoveryId == null && table.getRevision() == 0 && layoutText != null) {
         Layout layout = Json.MAPPER.readValue(layoutText, Layout.class);
         checkFounders(layout, reports.get(nodeId));
-        continuesCopy = reports.keySet().containsAll(layout.getMemberIds());
-        // A new epoch would skip title ids, only because a seed was slow to answer.
-        if (!continuesCopy && FirstTable.isUnopened(copy)) {
-          throw new ReplicationException("the founding waits for nodes " + layout.getMemberIds());
+        // A silent member may have a later copy, so only the operator may go on without it.
+        if (!reports.keySet().containsAll(layout.getMemberIds())) {
+          throw new ReplicationException(
+              "the control group is empty, and needs the copies of nodes %s; start them, or name the lost ones in `sowatch node recover`"
+                  .formatted(layout.getMemberIds()));
         }
+        continuesCopy = true;
       }
     }
     // Such a copy is not the table's future. Its tracker sets it aside once a leader is open.

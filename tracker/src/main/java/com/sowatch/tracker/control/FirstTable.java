@@ -85,11 +85,6 @@ public final class FirstTable {
         : Json.MAPPER.readValue(text, Origin.class);
   }
 
-  /** Returns whether {@code table} is a first table on which no leader has opened a term. */
-  static boolean isUnopened(ControlTable table) {
-    return table.getEntry(ORIGIN_KEY).value() != null && !TermOpening.hasTerm(table);
-  }
-
   private static Map<String, String> createValues(Layout layout, Origin origin) {
     return new HashMap<>(
         Map.of(

@@ -29,6 +29,8 @@ public final class Operations {
   /** Even an idle replica takes threads and CPU time: 256 on each of 3 trackers took 4 cores. */
   private static final int MAX_HOST_REPLICA_COUNT = 64;
 
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(4);
+
   private final ControlPlane control;
 
   public Operations(ControlPlane control) {
@@ -110,13 +112,20 @@ public final class Operations {
     }
     requestCheck.run();
     List<Integer> controlSurvivorIds = survivorsByGroupId.get(Layout.CONTROL_GROUP_ID);
+    // Emptied replicas elect a leader, which then waits for every member's copy.
+    boolean isControlWaiting =
+        controlSurvivorIds == null
+            && !control.getStore().getBarrier().awaitConfirmation(CONFIRMATION_TIMEOUT);
     if (controlSurvivorIds != null) {
       prepareControlRecovery(view, lostIds, controlSurvivorIds);
+    } else if (isControlWaiting) {
+      requestCheck.run();
+      Placement group = view.layout().getGroup(Layout.CONTROL_GROUP_ID);
+      prepareControlRecovery(view, lostIds, findSurvivors(view, group, lostIds));
     } else if (lostIds.isEmpty()) {
       // The data directories may be backups, from which the group has formed without help.
       control.getLayout().updateInNewEpoch(layout -> layout);
     } else {
-      control.getStore().confirmCopy();
       requestCheck.run();
     }
     if (!control.getLayout().getValue().groups().equals(view.layout().groups())) {
@@ -134,7 +143,9 @@ public final class Operations {
         .getStore()
         .runTransaction(draft -> {
           // A survivor's disk may be an old copy, even if no node is lost.
-          if (controlSurvivorIds != null || mayLoseMapVersion(view.layout(), lostIds)) {
+          if (controlSurvivorIds != null
+              || isControlWaiting
+              || mayLoseMapVersion(view.layout(), lostIds)) {
             draft.putValue(ControlMapCluster.RENUMBERING_KEY, "");
           }
           return control

@@ -42,13 +42,6 @@ final class TermOpening {
     }
   }
 
-  /**
-   * Returns whether a leader has opened a term on {@code table}, or on the table that it copies.
-   */
-  static boolean hasTerm(ControlTable table) {
-    return table.getEntry(TERM_KEY).value() != null;
-  }
-
   /** A table that is adopting a copy has entries of both, and must go on. */
   static boolean hasDiverged(ControlTable table, ControlTable copy) {
     return readNumber(table, PENDING_EPOCH_KEY) == 0

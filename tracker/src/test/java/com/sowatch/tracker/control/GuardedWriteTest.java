@@ -123,6 +123,17 @@ class GuardedWriteTest {
   }
 
   @Test
+  void repeatedReplacementUnderAnEquivalentNameReturnsItsResultAfterADeletion() throws Exception {
+    node.publishTitle("caf\u00e9", 1);
+    WriteGuard guard = node.createGuard();
+    CatalogueEntry first = node.publishTitle(guard, "cafe\u0301", 2);
+    node.changeState("caf\u00e9", DELETED);
+
+    assertThat(node.publishTitle(guard, "cafe\u0301", 2)).isEqualTo(first);
+    assertThat(node.readStates("caf\u00e9")).containsOnly(DELETED);
+  }
+
+  @Test
   void writesToOtherSubjectsDoNotConflict() throws Exception {
     WriteGuard guard = node.createGuard();
     node.publishTitle("series", 1);
