@@ -82,4 +82,4 @@ def check_address_family():
     )
 
 
-run_test(check_address_family, seconds=20)
+run_test(check_address_family, seconds=40)

@@ -31,4 +31,4 @@ def check_full_disk():
     )
 
 
-run_test(check_full_disk, seconds=30)
+run_test(check_full_disk, seconds=50)

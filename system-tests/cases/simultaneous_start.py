@@ -41,4 +41,4 @@ def check_server_share():
     )
 
 
-run_test(check_server_share, seconds=60)
+run_test(check_server_share, seconds=30)

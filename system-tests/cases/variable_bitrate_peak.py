@@ -48,4 +48,4 @@ def check_bitrate_peak():
     return stall_s <= 1, f"with peers: stall {stall_s} s; expected at most 1 s"
 
 
-run_test(check_bitrate_peak, seconds=90)
+run_test(check_bitrate_peak, seconds=120)

@@ -55,4 +55,4 @@ def check_reply_address():
     )
 
 
-run_test(check_reply_address, seconds=25)
+run_test(check_reply_address, seconds=40)

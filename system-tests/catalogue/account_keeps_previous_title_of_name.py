@@ -99,4 +99,4 @@ def check_descriptors():
     )
 
 
-run_test(check_descriptors, seconds=110, variants=["outage", "burst"])
+run_test(check_descriptors, seconds=160, variants=["outage", "burst"])

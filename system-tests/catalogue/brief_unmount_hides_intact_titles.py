@@ -51,4 +51,4 @@ def check_titles_after_remount():
     )
 
 
-run_test(check_titles_after_remount, seconds=90, cores=0.5)
+run_test(check_titles_after_remount, seconds=120, cores=0.5)

@@ -48,4 +48,4 @@ def check_repair_and_deletion():
     return is_repaired and is_deleted, figure
 
 
-run_test(check_repair_and_deletion, seconds=50, cores=0.5)
+run_test(check_repair_and_deletion, seconds=70, cores=0.5)

@@ -56,4 +56,4 @@ def check_title_after_interruption():
     return content in contents, f"{server_count} of 2 servers have a file of the name"
 
 
-run_test(check_title_after_interruption, seconds=70)
+run_test(check_title_after_interruption, seconds=110)

@@ -55,4 +55,4 @@ def check_copies():
     )
 
 
-run_test(check_copies, seconds=70)
+run_test(check_copies, seconds=100)

@@ -47,4 +47,4 @@ def check_playback_during_outage():
     return body == content, f"a read 125 s into the outage has status {status}{detail}"
 
 
-run_test(check_playback_during_outage, seconds=160)
+run_test(check_playback_during_outage, seconds=240)

@@ -85,4 +85,4 @@ def check_descriptors_during_restarts():
     return wrong_count == 0, f"{wrong_count} of {len(answers)} descriptors named a replaced title"
 
 
-run_test(check_descriptors_during_restarts, seconds=110)
+run_test(check_descriptors_during_restarts, seconds=160)

@@ -50,4 +50,4 @@ def check_production_title():
     )
 
 
-run_test(check_production_title, seconds=90)
+run_test(check_production_title, seconds=120)

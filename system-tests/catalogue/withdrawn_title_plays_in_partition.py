@@ -82,4 +82,4 @@ def check_withdrawal_during_partition():
     )
 
 
-run_test(check_withdrawal_during_partition, seconds=240)
+run_test(check_withdrawal_during_partition, seconds=310)

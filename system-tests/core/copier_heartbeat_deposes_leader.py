@@ -75,4 +75,4 @@ def check_leader_term():
     )
 
 
-run_test(check_leader_term, seconds=40)
+run_test(check_leader_term, seconds=60)

@@ -64,4 +64,4 @@ def check_ban():
     )
 
 
-run_test(check_ban, seconds=65)
+run_test(check_ban, seconds=90)

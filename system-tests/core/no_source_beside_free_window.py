@@ -64,4 +64,4 @@ def check_free_window():
     )
 
 
-run_test(check_free_window, seconds=30)
+run_test(check_free_window, seconds=60)

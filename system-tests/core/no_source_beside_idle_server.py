@@ -114,4 +114,4 @@ def check_late_viewers():
     )
 
 
-run_test(check_late_viewers, seconds=70, variants=["killed", "full"])
+run_test(check_late_viewers, seconds=140, variants=["killed", "full"])

@@ -81,4 +81,4 @@ def check_joins():
     )
 
 
-run_test(check_joins, seconds=110, cores=2)
+run_test(check_joins, seconds=80, cores=2)

@@ -53,4 +53,4 @@ def check_status():
     )
 
 
-run_test(check_status, seconds=50)
+run_test(check_status, seconds=120)

@@ -60,4 +60,4 @@ def check_lists():
     )
 
 
-run_test(check_lists, seconds=30)
+run_test(check_lists, seconds=50)

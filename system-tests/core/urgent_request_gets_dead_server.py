@@ -54,4 +54,4 @@ def check_urgent_lists():
     )
 
 
-run_test(check_urgent_lists, seconds=45)
+run_test(check_urgent_lists, seconds=90)

@@ -58,4 +58,4 @@ def check_account_failover():
     return started_count == 5 and is_playing, figure
 
 
-run_test(check_account_failover, seconds=160, cores=0.5)
+run_test(check_account_failover, seconds=260, cores=0.5)

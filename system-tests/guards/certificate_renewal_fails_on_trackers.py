@@ -92,4 +92,4 @@ def check_rolling_restart():
     )
 
 
-run_test(check_rolling_restart, seconds=110)
+run_test(check_rolling_restart, seconds=180)

@@ -63,4 +63,4 @@ def check_lists():
     )
 
 
-run_test(check_lists, seconds=90)
+run_test(check_lists, seconds=140)

@@ -92,4 +92,4 @@ def check_old_ticket_key():
     )
 
 
-run_test(check_old_ticket_key, seconds=130)
+run_test(check_old_ticket_key, seconds=170)

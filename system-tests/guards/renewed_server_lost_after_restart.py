@@ -47,4 +47,4 @@ def check_direct_path():
     )
 
 
-run_test(check_direct_path, seconds=50)
+run_test(check_direct_path, seconds=100)

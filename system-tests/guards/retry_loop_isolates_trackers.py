@@ -72,4 +72,4 @@ def check_leaderships():
     )
 
 
-run_test(check_leaderships, seconds=125)
+run_test(check_leaderships, seconds=200)

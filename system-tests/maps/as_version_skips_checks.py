@@ -54,4 +54,4 @@ def check_pushes():
     return not has_dropped and not has_replaced, figure
 
 
-run_test(check_pushes, seconds=60)
+run_test(check_pushes, seconds=90)

@@ -58,4 +58,4 @@ def check_revert():
     return False, figure
 
 
-run_test(check_revert, seconds=25)
+run_test(check_revert, seconds=40)

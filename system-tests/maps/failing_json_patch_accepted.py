@@ -70,4 +70,4 @@ def check_patches():
     return wrong_count == 0, f"{wrong_count} of {len(cases)} patches had the wrong outcome"
 
 
-run_test(check_patches, seconds=25)
+run_test(check_patches, seconds=60)

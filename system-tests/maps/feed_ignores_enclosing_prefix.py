@@ -47,4 +47,4 @@ def check_feed_costs():
     return costs == [2, 10], f"costs to north from east and from south: {costs}, expected [2, 10]"
 
 
-run_test(check_feed_costs, seconds=20)
+run_test(check_feed_costs, seconds=40)

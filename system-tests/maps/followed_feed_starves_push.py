@@ -98,4 +98,4 @@ def check_pushes():
     )
 
 
-run_test(check_pushes, seconds=80, cores=2)
+run_test(check_pushes, seconds=60, cores=2)

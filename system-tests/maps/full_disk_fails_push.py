@@ -39,4 +39,4 @@ def check_pushes():
     )
 
 
-run_test(check_pushes, seconds=50)
+run_test(check_pushes, seconds=100)

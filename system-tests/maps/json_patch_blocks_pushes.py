@@ -54,4 +54,4 @@ def check_pushes():
     return is_kept, "; ".join(outcomes)
 
 
-run_test(check_pushes, seconds=40)
+run_test(check_pushes, seconds=70)

@@ -62,4 +62,4 @@ def check_map_version():
     return is_kept, figure
 
 
-run_test(check_map_version, seconds=70)
+run_test(check_map_version, seconds=180)

@@ -55,4 +55,4 @@ def check_repairs():
     )
 
 
-run_test(check_repairs, seconds=35)
+run_test(check_repairs, seconds=50)

@@ -51,4 +51,4 @@ def check_following():
     return is_followed, figure
 
 
-run_test(check_following, seconds=60)
+run_test(check_following, seconds=80)

@@ -60,4 +60,4 @@ def check_split():
     )
 
 
-run_test(check_split, seconds=30)
+run_test(check_split, seconds=50)

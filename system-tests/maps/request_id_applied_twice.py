@@ -68,4 +68,4 @@ def check_repeated_request():
     return prefixes == expected, figure
 
 
-run_test(check_repeated_request, seconds=40)
+run_test(check_repeated_request, seconds=60)

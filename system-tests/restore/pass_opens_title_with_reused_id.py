@@ -40,4 +40,4 @@ def check_pass():
     return body != content, figure
 
 
-run_test(check_pass, seconds=50)
+run_test(check_pass, seconds=80)

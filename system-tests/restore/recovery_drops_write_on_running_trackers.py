@@ -59,4 +59,4 @@ def check_policy_after_recovery():
     )
 
 
-run_test(check_policy_after_recovery, seconds=100)
+run_test(check_policy_after_recovery, seconds=80)

@@ -69,4 +69,4 @@ def check_restore_of_copy():
     return exit_status == 0, figure
 
 
-run_test(check_restore_of_copy, seconds=60)
+run_test(check_restore_of_copy, seconds=160)

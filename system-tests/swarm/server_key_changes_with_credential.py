@@ -76,4 +76,4 @@ def check_direct_path():
     )
 
 
-run_test(check_direct_path, seconds=115, cores=0.5)
+run_test(check_direct_path, seconds=170, cores=0.5)

@@ -60,4 +60,4 @@ def check_first_reads():
     return longest_wait <= 4, f"the longest read took {longest_wait:.1f} s; expected at most 4 s"
 
 
-run_test(check_first_reads, seconds=40)
+run_test(check_first_reads, seconds=70)

@@ -39,4 +39,4 @@ def check_delivery():
     )
 
 
-run_test(check_delivery, seconds=50, cores=0.5)
+run_test(check_delivery, seconds=100, cores=0.5)

@@ -23,4 +23,4 @@ def check_printed_url():
     )
 
 
-run_test(check_printed_url, seconds=15, cores=0.5)
+run_test(check_printed_url, seconds=70, cores=0.5)

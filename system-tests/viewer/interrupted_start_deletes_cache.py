@@ -39,4 +39,4 @@ def check_cache_survives():
     )
 
 
-run_test(check_cache_survives, seconds=30)
+run_test(check_cache_survives, seconds=50)

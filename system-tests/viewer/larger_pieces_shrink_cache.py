@@ -47,4 +47,4 @@ def check_cache_size():
     )
 
 
-run_test(check_cache_size, seconds=40)
+run_test(check_cache_size, seconds=70)

@@ -49,4 +49,4 @@ def check_first_piece():
     )
 
 
-run_test(check_first_piece, seconds=90, cores=0.5)
+run_test(check_first_piece, seconds=60, cores=0.5)

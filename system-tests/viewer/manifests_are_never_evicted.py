@@ -47,4 +47,4 @@ def check_heap_is_bounded():
     )
 
 
-run_test(check_heap_is_bounded, seconds=90)
+run_test(check_heap_is_bounded, seconds=150)
