@@ -262,6 +262,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [duplicate-node-id: a second process with a running tracker's id joins the cluster](bugs/duplicate-node-id.md)
 - [early-drain: `node drain` says "drained" after a missed poll](bugs/early-drain.md)
 - [empty-forwarded-hop: an empty element in a forwarded header hides the viewer's address](bugs/empty-forwarded-hop.md)
+- [equivalent-guard: a late registration under an equivalent name undoes a deletion](bugs/equivalent-guard.md)
 - [failed-pairs: later failures displace an unexpired failed pair](bugs/failed-pairs.md)
 - [feeds-1: an outage of all admin listeners made every tracker unready](bugs/feeds-1.md)
 - [feeds-2: a refused second process forms a quorum after a pause of the first](bugs/feeds-2.md)
@@ -280,11 +281,13 @@ One file for each design decision: the problem, every option with its numbers, a
 - [field-8: a server copies from another ISP beside an idle server in its own PID](bugs/field-8.md)
 - [final-1: two publications after a restore erase a returned withdrawal](bugs/final-1.md)
 - [final-2: a returned withdrawal misses an intermediate title](bugs/final-2.md)
+- [foreign-file: `catalogue import FILE` takes the file of another cluster](bugs/foreign-file.md)
 - [fork-1: a merge gives a title an id under which its servers have no file](bugs/fork-1.md)
 - [fork-2: a merge and the first cluster's `shard grow` wait for each other](bugs/fork-2.md)
 - [fork-3: a deletion before a merge leaves a renumbered title's other id](bugs/fork-3.md)
 - [fork-4: the removal of an emptied founder keeps two foundings apart](bugs/fork-4.md)
 - [fork-5: a merge leaves a pinned split on a replaced id](bugs/fork-5.md)
+- [forked-log: a returning replica keeps the log of a lost history](bugs/forked-log.md)
 - [founding-1: a second founding's maps replace the first's](bugs/founding-1.md)
 - [founding-2: leftover trackers acknowledge writes beside a restored cluster](bugs/founding-2.md)
 - [founding-3: a second founding that calls its seeds stops all writes](bugs/founding-3.md)
@@ -336,6 +339,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K32: a copy loses its file lock, and republishing hides a withdrawal](bugs/K32.md)
 - [K33: terms shorter than a lease never freed a dead viewer's slot](bugs/K33.md)
 - [K34: readiness, replication keys and join rates are weaker than they appear](bugs/K34.md)
+- [late-old-tracker: a tracker of dc6fd203 writes after the upgrade](bugs/late-old-tracker.md)
 - [late-recovery: an abandoned forced recovery runs later](bugs/late-recovery.md)
 - [late-shard: one shard with late commits stays on its tracker](bugs/late-shard.md)
 - [lease-renewals: valid renewals were refused](bugs/lease-renewals.md)
@@ -362,6 +366,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [load-2: a run with random faults passed although it never recovered](bugs/load-2.md)
 - [log-1: a pinned split collapses when PIDs that a later map added are removed](bugs/log-1.md)
 - [log-2: a new control leader trusted a new stream of keep-alives](bugs/log-2.md)
+- [lost-first-map: a rollback to before the first map leaves viewers without lists](bugs/lost-first-map.md)
 - [lost-title-withdrawal: the withdrawal of a title that only followers have does not last](bugs/lost-title-withdrawal.md)
 - [maps-1: adding one PID crashed a tracker with open update streams](bugs/maps-1.md)
 - [maps-2: a paused control leader rolled followed maps back](bugs/maps-2.md)
@@ -399,6 +404,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [mixed-2: a restored cluster's backup forgets the order of an old tracker's title](bugs/mixed-2.md)
 - [mixed-3: a viewer of a reused id ignores the withdrawal of its republished name](bugs/mixed-3.md)
 - [mixed-4: two more renewals locked a service out of its secret](bugs/mixed-4.md)
+- [mixed-jars: an archive extracted over dc6fd203 runs a mix of both releases](bugs/mixed-jars.md)
 - [moves-1: a link slower than the ping timeout blocks `node drain`](bugs/moves-1.md)
 - [moves-2: reads during a merge lack the second founding's writes](bugs/moves-2.md)
 - [moves-3: a write during a merge aborts it for good](bugs/moves-3.md)
@@ -509,6 +515,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [reuse-4: a second loss without a restore drops the title that kept a reused id](bugs/reuse-4.md)
 - [reuse-5: servers revoke each other's copies if file times lag their clocks](bugs/reuse-5.md)
 - [reused-inode: recreating the directory of a credential changes the TLS key at the next start](bugs/reused-inode.md)
+- [reused-request-id: a write with a used request id gets 200 and has no effect](bugs/reused-request-id.md)
 - [revived-report: a restore brings back a report that the operator has discarded](bugs/revived-report.md)
 - [runbook-1: a restore revives a replaced title, and shortens its retention](bugs/runbook-1.md)
 - [runbook-2: a tracker that missed a key rotation captures its clients](bugs/runbook-2.md)
@@ -535,6 +542,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [splits-2: a patch could not copy a cost from a renamed PID](bugs/splits-2.md)
 - [splits-3: an upgrade changes a stored version's costs under the same tag](bugs/splits-3.md)
 - [splits-4: one ALTO stream made every backup of a large map fail](bugs/splits-4.md)
+- [stale-copy: emptied founders continue from a stale copy while a member is down](bugs/stale-copy.md)
 - [stale-pacing: the gateway paced cached segments by an old estimate](bugs/stale-pacing.md)
 - [stale-rejection: a stale account service's 401 overrules another service](bugs/stale-rejection.md)
 - [start-1: a starting tracker answered without its policy or its routes](bugs/start-1.md)
@@ -569,6 +577,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [twin-5: a second founding accepts writes after contact if its leader was removed from the first](bugs/twin-5.md)
 - [two-losses: writes that two restores have lost are not ordered against each other](bugs/two-losses.md)
 - [undo-hold-clock: the hold after an undo compared two trackers' clocks](bugs/undo-hold-clock.md)
+- [upgrade-window: servers of dc6fd203 are not ready once the trackers are upgraded](bugs/upgrade-window.md)
 - [uplink-longer-route: a longer route stopped uploads for up to two hours](bugs/uplink-longer-route.md)
 - [url-secret: a refused renewal looked like an outage, and errors quoted the URL's token](bugs/url-secret.md)
 - [viewer-1: at a round trip of 1 s, no byte arrived](bugs/viewer-1.md)
