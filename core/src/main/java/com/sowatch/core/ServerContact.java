@@ -7,7 +7,9 @@ package com.sowatch.core;
 public enum ServerContact {
   /** A server has sent an exchange within its heartbeat's interval. */
   ACTIVE,
-  /** The shard knows servers, but none has sent an exchange for over two intervals. */
+  /**
+   * The shard knows servers, but none has sent an exchange for over two intervals, or a fresh echo.
+   */
   SILENT,
   UNKNOWN
 }

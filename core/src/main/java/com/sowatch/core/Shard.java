@@ -426,6 +426,7 @@ public final class Shard {
         member.session.incarnation == exchange.incarnation()
             && member.session.lastSequence == exchange.sequence();
     long elapsedMs = nowMs - member.session.lastExchangeMs;
+    contactMonitor.recordExchange(member, sender, exchange, echoMs, nowMs);
     updateSession(member, sender, exchange, stamp);
     Mapping mapping =
         paths.updateMember(member, sender, exchange.connectivity(), isEchoFresh, nowMs);
@@ -508,8 +509,6 @@ public final class Shard {
   }
 
   private void updateSession(Member member, Sender sender, Exchange exchange, Stamp stamp) {
-    contactMonitor.recordExchange(member, sender, exchange, stamp.timeMs());
-
     if (!SessionGuard.hasSameAddress(member, sender)) {
       swarms.removeFromIndexes(member);
       servers.removeServer(member);

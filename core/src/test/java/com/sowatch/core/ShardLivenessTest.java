@@ -265,6 +265,22 @@ class ShardLivenessTest {
   }
 
   @Test
+  void serverThatGetsNoRepliesIsSilentOnceItsEchoHasExpired() {
+    ScriptedClient server = fixture.addServer(0, 1);
+    fixture.sources.clear();
+    var lastStamp = server.stamp;
+    for (int i = 0; i < 4; i++) {
+      fixture.advanceTime(4_000);
+      server.stamp = lastStamp;
+      server.sendHeartbeat();
+    }
+    assertThat(fixture.shard.getContact(fixture.nowMs).servers()).isEqualTo(ServerContact.SILENT);
+
+    server.sendHeartbeat();
+    assertThat(fixture.shard.getContact(fixture.nowMs).servers()).isEqualTo(ServerContact.ACTIVE);
+  }
+
+  @Test
   void leaderExpectsNoHeartbeatsFromViewersThatHaveLeft() {
     fixture.addServer(0, 100);
     List<ScriptedClient> viewers = Stream.generate(() -> fixture.addViewer(0)).limit(10).toList();

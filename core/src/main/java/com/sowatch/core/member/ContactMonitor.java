@@ -4,6 +4,7 @@ import com.sowatch.core.Sender;
 import com.sowatch.core.ServerContact;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Timing;
 
 /** Measures, for one term, which clients' datagrams reach the leader and how many should. */
 public final class ContactMonitor {
@@ -15,6 +16,7 @@ public final class ContactMonitor {
 
   private final long termStartMs;
   private long lastExchangeMs = Member.NEVER;
+  private long lastEchoMs = Member.NEVER;
   private boolean hasServer;
 
   private final int inheritedSenderCount;
@@ -38,7 +40,9 @@ public final class ContactMonitor {
     hasServer |= member.isServer;
   }
 
-  public void recordExchange(Member member, Sender sender, Exchange exchange, long nowMs) {
+  /** {@code echoMs} is the result of {@link SessionGuard#findEchoMs}. */
+  public void recordExchange(
+      Member member, Sender sender, Exchange exchange, long echoMs, long nowMs) {
     if (!sender.usesDatagrams()) {
       // A sender that has turned to HTTPS stays counted for a window: this leader may be the cause.
       httpsExchangeCount++;
@@ -58,6 +62,7 @@ public final class ContactMonitor {
     if (sender.getRole() == Role.SERVER) {
       hasServer = true;
       lastExchangeMs = nowMs;
+      lastEchoMs = Math.max(lastEchoMs, echoMs);
     }
   }
 
@@ -92,6 +97,10 @@ public final class ContactMonitor {
   }
 
   public ServerContact getServerContact(long nowMs) {
+    // Servers whose replies are lost keep sending, but their echoes expire, and none is listed.
+    if (hasServer && nowMs >= Math.max(termStartMs, lastEchoMs) + Timing.STAMP_VALIDITY_MS) {
+      return ServerContact.SILENT;
+    }
     if (nowMs < lastExchangeMs + MAX_ACTIVE_SILENCE_MS) {
       return ServerContact.ACTIVE;
     }

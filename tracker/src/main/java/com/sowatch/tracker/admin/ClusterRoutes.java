@@ -177,6 +177,9 @@ public final class ClusterRoutes {
     if (problem.isEmpty() && view.isIsolated(node.id())) {
       problem = "clients did not reach it";
     }
+    if (problem.isEmpty() && report != null && !report.unreachableShardIds().isEmpty()) {
+      problem = "cannot exchange datagrams with servers for shards " + report.unreachableShardIds();
+    }
     return new ClusterStatus.Node(
         node.id(),
         node.zone(),

@@ -68,7 +68,9 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
   /** Returns whether every group is healthy, and no node that answered reports a problem. */
   public boolean isReady() {
     return layout.groups().stream().allMatch(this::isHealthy)
-        && reports.values().stream().allMatch(report -> report.problem().isEmpty());
+        && reports.values().stream()
+            .allMatch(
+                report -> report.problem().isEmpty() && report.unreachableShardIds().isEmpty());
   }
 
   /** Returns whether no replica or leadership is moving or due to move. */
@@ -253,6 +255,11 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     return report != null && report.isCopyStale();
   }
 
+  boolean isClockWrong(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null && report.isClockWrong();
+  }
+
   boolean isMapStale(int nodeId) {
     NodeReport report = reports.get(nodeId);
     return report != null && report.isMapStale();
@@ -261,6 +268,7 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
   private List<Integer> findAvailableVoterIds(Placement group) {
     return group.replicaIds().stream()
         .filter(nodeId -> isAvailable(nodeId) && isVoting(nodeId, group) && !isCopyStale(nodeId))
+        .filter(nodeId -> !isClockWrong(nodeId))
         .filter(nodeId -> group.isControlGroup() || !isIsolated(nodeId))
         .toList();
   }

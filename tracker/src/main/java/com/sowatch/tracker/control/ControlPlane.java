@@ -98,6 +98,7 @@ public final class ControlPlane implements AutoCloseable {
             new RepeatingTask("lone-founders", Duration.ofMillis(500), this::confirmLoneFounders),
             new RepeatingTask("disk-probe", DiskProbe.INTERVAL, diskProbe::writeFile),
             new RepeatingTask("link-probe", LinkProbe.INTERVAL, this::probeLinks),
+            new RepeatingTask("clock-probe", ClockProbe.INTERVAL, reporter::compareClocks),
             new RepeatingTask("load-sampler", Duration.ofSeconds(1), reporter::sampleShards));
   }
 

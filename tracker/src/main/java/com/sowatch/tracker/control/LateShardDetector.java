@@ -5,8 +5,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Like {@link IsolationDetector}, for single shards whose commits are late. The finding is kept for
- * a while after the shard has left, since balancing would otherwise bring it back. Does no I/O.
+ * Like {@link IsolationDetector}, for single shards that are late or unreachable. The finding is
+ * kept for a while after the shard has left, since balancing would otherwise bring it back. Does no
+ * I/O.
  */
 final class LateShardDetector {
   private final Map<Integer, Integer> sampleCounts = new HashMap<>();

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param isDiskSlow see {@link DiskProbe#isSlow}
  * @param lateShardIds see {@link LateShardDetector}
  * @param otherFoundingNodeIds see {@link OtherFounding}
+ * @param unreachableShardIds see {@link UnreachableShardDetector}
+ * @param isClockWrong see {@link ClockProbe}
  */
 public record NodeReport(
     TrackerNode node,
@@ -38,10 +40,14 @@ public record NodeReport(
     boolean isDiskSlow,
     Links links,
     List<Integer> lateShardIds,
-    List<Integer> otherFoundingNodeIds) {
+    List<Integer> otherFoundingNodeIds,
+    List<Integer> unreachableShardIds,
+    Boolean isClockWrong) {
   public NodeReport {
-    // dc6fd203 sends none.
+    // dc6fd203 sends none of these.
     otherFoundingNodeIds = Objects.requireNonNullElse(otherFoundingNodeIds, List.of());
+    unreachableShardIds = Objects.requireNonNullElse(unreachableShardIds, List.of());
+    isClockWrong = Objects.requireNonNullElse(isClockWrong, false);
   }
 
   @Nullable ReplicaStatus findReplica(Placement group) {

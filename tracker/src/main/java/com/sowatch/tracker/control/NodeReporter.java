@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Produces this node's {@link NodeReport}, and collects those of the others. */
 final class NodeReporter {
@@ -33,10 +35,13 @@ final class NodeReporter {
   private final NodeRpc rpc;
   private final DiskProbe diskProbe;
   private final LinkProbe linkProbe;
+  private final ClockProbe clockProbe;
   private final LoadHistory loadHistory = new LoadHistory();
   private final IsolationDetector isolationDetector = new IsolationDetector();
   private final StaleCopyDetector staleCopyDetector = new StaleCopyDetector();
   private final LateShardDetector lateShardDetector = new LateShardDetector();
+  private final UnreachableShardDetector unreachableShardDetector = new UnreachableShardDetector();
+  private volatile List<Integer> unreachableShardIds = List.of();
   private volatile List<Integer> lateShardIds = List.of();
   private volatile ClientContact clientContact = ClientContact.UNKNOWN;
   private volatile boolean hearsServer;
@@ -70,6 +75,7 @@ final class NodeReporter {
     this.store = store;
     this.layout = layout;
     this.rpc = rpc;
+    clockProbe = new ClockProbe(rpc);
     rpc.registerHandler(HEARS_SERVER, _ -> hearsServer);
     rpc.registerHandler(
         REPORT,
@@ -96,6 +102,12 @@ final class NodeReporter {
     return shardId < hints.size() ? hints.get(shardId) : Replica.NO_LEADER;
   }
 
+  void compareClocks() throws InterruptedException {
+    if (layout.hasValue()) {
+      clockProbe.probeNodes(layout.getValue().getMemberIds());
+    }
+  }
+
   /** Takes the load of the shards that this node leads. Call once a second. */
   void sampleShards() throws InterruptedException {
     long sampleMs = MonotonicClock.readMs();
@@ -103,9 +115,14 @@ final class NodeReporter {
     load = loadHistory.addSamples(threads, sampleMs);
     // Read first, so that a shard that leaves meanwhile does not count as led and timely.
     List<Integer> lateIds = dataPlane.getLateShardIds();
-    lateShardIds = lateShardDetector.addSample(dataPlane.getLedShardIds(), lateIds, sampleMs);
+    List<Integer> ledIds = List.copyOf(dataPlane.getLedShardIds());
+    lateShardIds =
+        lateShardDetector.addSample(
+            ledIds,
+            Stream.concat(lateIds.stream(), unreachableShardIds.stream()).distinct().toList(),
+            sampleMs);
     List<CompletableFuture<Optional<NodeReport.LedShard>>> samples =
-        dataPlane.getLedShardIds().stream()
+        ledIds.stream()
             .map(shardId ->
                 dataPlane
                     .callShard(
@@ -115,7 +132,7 @@ final class NodeReporter {
                     .handle((sample, _) -> Optional.ofNullable(sample)))
             .toList();
     List<CompletableFuture<ShardContact>> contactSamples =
-        dataPlane.getLedShardIds().stream()
+        ledIds.stream()
             .map(shardId ->
                 dataPlane
                     .callShard(shardId, Shard::getContact)
@@ -126,11 +143,17 @@ final class NodeReporter {
     int senderCount = contacts.stream().mapToInt(ShardContact::senderCount).sum();
     List<ServerContact> servers = contacts.stream().map(ShardContact::servers).toList();
     hearsServer = servers.contains(ServerContact.ACTIVE);
+    List<Integer> silentIds =
+        IntStream.range(0, ledIds.size())
+            .filter(index -> servers.get(index) == ServerContact.SILENT)
+            .mapToObj(ledIds::get)
+            .toList();
     boolean isServerHeard =
-        senderCount < IsolationDetector.MIN_MEMBER_COUNT
-            && servers.contains(ServerContact.SILENT)
+        !silentIds.isEmpty()
             && rpc.callNodes(layout.getValue().getMemberIds(), HEARS_SERVER, true)
                 .containsValue(true);
+    unreachableShardIds =
+        unreachableShardDetector.addSample(silentIds, hearsServer || isServerHeard, load);
     clientContact =
         isolationDetector.addSample(
             dataPlane.getDatagramRate(), senderCount, servers, isServerHeard, sampleMs);
@@ -155,7 +178,9 @@ final class NodeReporter {
         diskProbe.isSlow(),
         linkProbe.getLinks(),
         lateShardIds,
-        host.listOtherFoundingNodeIds());
+        host.listOtherFoundingNodeIds(),
+        unreachableShardIds,
+        !clockProbe.getProblem().isEmpty());
   }
 
   private boolean isCopyStale() {
@@ -167,7 +192,12 @@ final class NodeReporter {
       return "stopping";
     }
     for (String problem :
-        List.of(nodeIdProblem, diskProbe.findProblem(), certificateProblem, mapProblem)) {
+        List.of(
+            nodeIdProblem,
+            diskProbe.findProblem(),
+            clockProbe.getProblem(),
+            certificateProblem,
+            mapProblem)) {
       if (!problem.isEmpty()) {
         return problem;
       }

@@ -98,6 +98,7 @@ final class TransferPacer {
       if (!isBalancing
           && (view.isMapStale(leaderId)
               || view.isIsolated(leaderId)
+              || view.isClockWrong(leaderId)
               || view.hasLateCommits(leaderId, group))) {
         return true; // The leader gives no lists, so waiting would protect nobody.
       }

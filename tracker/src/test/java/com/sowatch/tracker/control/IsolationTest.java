@@ -77,6 +77,29 @@ class IsolationTest extends ModelCluster {
   }
 
   @Test
+  void silentShardIsUnreachableOnlyWhileOtherShardsHearAServer() {
+    var detector = new UnreachableShardDetector();
+    for (int i = 0; i < 60; i++) {
+      assertThat(detector.addSample(List.of(4), false, NodeLoad.IDLE)).isEmpty();
+    }
+    for (int i = 1; i < UnreachableShardDetector.MIN_SAMPLE_COUNT; i++) {
+      assertThat(detector.addSample(List.of(4), true, NodeLoad.IDLE)).isEmpty();
+    }
+
+    assertThat(detector.addSample(List.of(1, 4), true, NodeLoad.IDLE)).containsExactly(4);
+    assertThat(detector.addSample(List.of(1), true, NodeLoad.IDLE)).isEmpty();
+  }
+
+  @Test
+  void clusterWithAnUnreachableShardIsNotReady() {
+    assertThat(createView().isReady()).isTrue();
+
+    unreachableShardIds.put(1, List.of(4));
+
+    assertThat(createView().isReady()).isFalse();
+  }
+
+  @Test
   void oneShardWithLateCommitsMoves() {
     int lateId = createView().findShardLeaderIds().indexOf(1);
     hasLateCommits = (nodeId, shardId) -> nodeId == 1 && shardId == lateId;

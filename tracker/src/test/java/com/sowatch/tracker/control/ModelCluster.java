@@ -39,6 +39,8 @@ abstract class ModelCluster {
   final Map<Integer, IsolationDetector.ClientContact> clientContacts = new HashMap<>();
   final Map<Integer, NodeReport.Links> links = new HashMap<>();
   final Map<Integer, List<Integer>> lateShardIds = new HashMap<>();
+  final Map<Integer, List<Integer>> unreachableShardIds = new HashMap<>();
+  final Set<Integer> wrongClockIds = new HashSet<>();
   double joinsPerSecond;
   boolean hasSamples = true;
   Layout layout;
@@ -129,7 +131,9 @@ abstract class ModelCluster {
               slowDiskIds.contains(node.id()),
               links.getOrDefault(node.id(), new NodeReport.Links(List.of(), List.of())),
               lateShardIds.getOrDefault(node.id(), List.of()),
-              List.of()));
+              List.of(),
+              unreachableShardIds.getOrDefault(node.id(), List.of()),
+              wrongClockIds.contains(node.id())));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);

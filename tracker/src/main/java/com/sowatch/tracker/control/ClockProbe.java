@@ -1,0 +1,61 @@
+package com.sowatch.tracker.control;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Compares this node's wall clock, by which credentials expire, with the members' clocks. One
+ * thread probes; any thread may ask.
+ */
+final class ClockProbe {
+  static final Duration INTERVAL = Duration.ofSeconds(2);
+
+  private static final long MAX_OFFSET_MS = Duration.ofMinutes(5).toMillis();
+  private static final NodeRpc.Method<Boolean, Long> WALL_CLOCK =
+      new NodeRpc.Method<>("node.wall-clock", Boolean.class, Long.class, Duration.ofSeconds(1));
+
+  private final NodeRpc rpc;
+  private volatile String problem = "";
+
+  ClockProbe(NodeRpc rpc) {
+    this.rpc = rpc;
+    rpc.registerHandler(WALL_CLOCK, _ -> System.currentTimeMillis());
+  }
+
+  void probeNodes(Collection<Integer> memberIds) throws InterruptedException {
+    long startMs = System.currentTimeMillis();
+    Collection<Long> timesMs = rpc.callNodes(memberIds, WALL_CLOCK, true).values();
+    long endMs = Math.max(startMs, System.currentTimeMillis());
+    // A time within the call is no offset, however long this process was paused.
+    List<Long> offsetsMs =
+        timesMs.stream().map(timeMs -> Math.clamp(timeMs, startMs, endMs) - timeMs).toList();
+    problem = describeOffset(offsetsMs, memberIds.size());
+  }
+
+  /** Returns why this node's clock counts as wrong, or an empty string. */
+  String getProblem() {
+    return problem;
+  }
+
+  /**
+   * Returns an empty string unless a majority of the members agree on another time. No member of
+   * that majority can then find its own clock wrong.
+   *
+   * @param offsetsMs how far this node is ahead of each member that answered
+   */
+  static String describeOffset(List<Long> offsetsMs, int memberCount) {
+    List<Long> largeOffsetsMs =
+        offsetsMs.stream().filter(offsetMs -> Math.abs(offsetMs) > MAX_OFFSET_MS).sorted().toList();
+    for (int last = memberCount / 2; last < largeOffsetsMs.size(); last++) {
+      long offsetMs = largeOffsetsMs.get(last);
+      if (offsetMs - largeOffsetsMs.get(last - memberCount / 2) <= MAX_OFFSET_MS) {
+        return "its clock is "
+            + Math.round(Math.abs(offsetMs) / 1000.0)
+            + (offsetMs > 0 ? " s ahead of" : " s behind")
+            + " the other trackers'";
+      }
+    }
+    return "";
+  }
+}
