@@ -1,8 +1,8 @@
 """tracker-clock: a tracker whose clock is 2 hours ahead must not refuse every viewer of its shards
 while `status` reports a ready cluster.
 
-Each of three trackers leads one shard. 30 s after the start, either every shard gives a new viewer
-a list or a redirection, or `status` fails or warns.
+One of three trackers restarts with that clock. 30 s later every shard gives a new viewer a list or
+a redirection, the tracker is not ready, and `status` fails and names its clock.
 With --control, the offset is 0.
 """
 
@@ -27,17 +27,18 @@ def request_source(cluster, shard_id):
 
 def check_lists():
     cluster = Cluster(shard_count=SHARD_COUNT, java_options=SMALL_HEAP_OPTIONS)
-    trackers = cluster.add_trackers(3)
-    shift_wall_clock(trackers[2], CLOCK_OFFSET_S)
-    cluster.found_cluster()
+    tracker = cluster.start_trackers()[2]
+    tracker.stop_process()
+    shift_wall_clock(tracker, CLOCK_OFFSET_S)
+    tracker.start_process()
     cluster.start_followers(1)
     cluster.publish_title("film", 1_000_000)
     time.sleep(30)
     sources = [request_source(cluster, shard_id) for shard_id in range(SHARD_COUNT)]
     status = cluster.print_status()
-    is_reported = status.returncode != 0 or "clock" in status.stdout
+    is_reported = status.returncode != 0 and "its clock" in status.stdout and not tracker.is_ready()
     return (
-        set(sources) == {SERVER_ID, "WRONG_SHARD"} or is_reported,
+        set(sources) == {SERVER_ID, "WRONG_SHARD"} and is_reported != IS_CONTROL,
         f"the shards' answers: {sources}; `status` reports it: {is_reported}",
     )
 
