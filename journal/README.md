@@ -140,11 +140,11 @@ One file for each design decision: the problem, every option with its numbers, a
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
 - [watch-2: another shard assigns a failed pair again](bugs/watch-2.md)
-- [partial-outage: a tracker keeps a shard whose port or replies are blocked](bugs/partial-outage.md)
-- [tracker-clock: a tracker whose clock is ahead refuses every viewer and reports ready](bugs/tracker-clock.md)
 
 ### Fixed
 
+- [partial-outage: a tracker keeps a shard whose port or replies are blocked](bugs/partial-outage.md)
+- [tracker-clock: a tracker whose clock is ahead refuses every viewer and reports ready](bugs/tracker-clock.md)
 - [access-1: a server whose content directory is gone stays listed and ready](bugs/access-1.md)
 - [access-2: a server that listens on a wildcard copies from another ISP](bugs/access-2.md)
 - [access-3: a server with another ring's access keys reports ready](bugs/access-3.md)

@@ -1,11 +1,16 @@
 # tracker-clock: a tracker whose clock is ahead refuses every viewer and reports ready
 
-Status: open
+Status: fixed
 
 Found by a model that tried the fix of [clock-ahead](clock-ahead.md) on a tracker. With one of three trackers 2 hours ahead, a new viewer got no list from that tracker's shard.
 The tracker kept the shard, and `status` exited with 0. A real viewer still played. A command that asks only that tracker warns that its own host's clock is wrong.
 
 **Cause**, from reading. Each tracker judges expiries by its own wall clock, and trackers do not compare their clocks. Servers and account services use the median, so they are unaffected.
-A wall time in each node's report would let the control leader name the tracker and move its shards. That was not built.
 
-**Test.** The system test `field/tracker_clock_ahead_reports_ready` is an expected failure.
+**Fix.** `ClockProbe` reads every member's clock every 2 s. A tracker is not ready and leads no group if a majority of the members agree within 5 minutes, and each differs from it by more.
+No member of that majority can meet the same condition. A member that does not answer, such as one of dc6fd203, is part of no majority.
+Each tracker judges itself, since a comparison by the control leader would not reach its `/ready`.
+
+**Limits.** One or two trackers, or three with one down, find nothing. If a majority has the same wrong time, the tracker with the right one is blamed.
+
+**Tests.** `ClockProbeTest`, and the system test `field/tracker_clock_ahead_reports_ready`.
