@@ -36,7 +36,7 @@ A report blocks catalogue writes and nothing else. A tester wrote two tests that
 I chose the first. After a real loss nearly every follower has the withdrawal already, since they poll every 5 s; after a drill only one has.
 `status` names the followers that lack it, and `catalogue diff` prints the command that makes it bind.
 
-A deletion stops only the titles that it named. If one lost history repeats the deletion of a name and another publishes it, that title plays until the decision, and the import calls it a conflict.
+If one lost history deletes a name and another publishes it, the write ids show the fork. A follower that has both refuses the title, and the import calls it a conflict.
 
 ## Confirmations
 

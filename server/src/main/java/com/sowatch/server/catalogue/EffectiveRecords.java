@@ -10,6 +10,7 @@ import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRecord.State;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -144,6 +145,9 @@ public final class EffectiveRecords {
         .forEach((name, ownRecords) -> {
           List<SignedTitleRecord> others = followedByName.get(name);
           ownRecords.forEach(own -> addDivergedRecord(records, own, others));
+          ownRecords.stream()
+              .filter(own -> ownRecords.stream().anyMatch(other -> deletesForkedTitle(other, own)))
+              .forEach(own -> withdrawTitle(records, own.record().entry()));
           List<SignedTitleRecord> all = ImmutableList.copyOf(Iterables.concat(ownRecords, others));
           // A withdrawal that a lost write has provably followed stops only its own title.
           if (ownRecords.stream().anyMatch(own -> withdrawsName(own.record()))
@@ -202,6 +206,16 @@ public final class EffectiveRecords {
     return followed.state() == State.DELETED
         && followed.deletionEpochSecond() == 0
         && followed.version() > diverged.version();
+  }
+
+  /**
+   * Returns whether a second lost history has deleted the name since it forked from the title's.
+   */
+  private static boolean deletesForkedTitle(SignedTitleRecord deletion, SignedTitleRecord title) {
+    return deletion.record().state() == State.DELETED
+        && deletion.record().deletionEpochSecond() == 0
+        && !Collections.disjoint(deletion.writeIds(), title.writeIds())
+        && !title.writeIds().contains(deletion.writeIds().getLast());
   }
 
   /** Takes the more restrictive state, and a replacement from either record of one title. */
