@@ -114,6 +114,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [An audit after the fixes](closing-audit.md)
 - [What the bug fixes cost in tracker CPU](cost-of-fixes.md)
 - [One black-box suite](system-tests.md)
+- [An audit after explicit founding and the new fetch logic](audit-explicit-founding.md)
+- [A review of the checks that changed with explicit founding](replaced-checks-review.md)
 - [Testing diverged histories](testing-diverged-histories.md)
 
 ## Bugs

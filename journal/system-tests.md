@@ -71,5 +71,5 @@ In `check_scripted_promises`, a burst of 150 heartbeats got 18 replies, while an
 | `seek_during_search_excludes_server` | One firewall update reconnects all eight viewers, instead of one update each |
 | `load/` | Samples of the trackers' threads and their GC logs, which no assertion read, are not taken |
 
-**Not covered.** The audit and the clients that make their own credentials present id passes. Only the clients of `guards/` and `address_family_mismatch`, and real viewers, present passes with a content tag.
+**Not covered.** The scripted clients that make their own credentials present id passes. Only the audit, the clients of `guards/` and `address_family_mismatch`, and real viewers, present passes with a content tag.
 `server-shortage`, `slow-downlinks` and `mixed-bitrates` never had a script with a limit, and remain scenarios.
