@@ -57,14 +57,20 @@ median fetch then takes 0.98 to 1.02 s against 0.85; with 0.5 it took 1.14 s. Th
 
 ## Calibration
 `sim`, one seed, final code. Each cell has full viewers only, then the protocol viewers of a mixed run. The fault run has a crowd, a cost change,
-departures, a killed tracker and 20 s without trackers. `ProtocolViewerTest` repeats such a comparison, so that a change of the protocol cannot break it unseen.
+departures, a killed tracker and 20 s without trackers. `ProtocolViewerTest` repeats such a comparison. Its faults cause most of its repairs, so it would not notice the error of instant transfers.
 
 | Workload, viewers, share | Exchanges a second | Refreshes | Repairs | All datagrams, worst 5 s | Full viewers' server share |
 |---|---|---|---|---|---|
 | `steady`, 10,000, 1 | 0.220, 0.221 | 19.0, 19.0% | 0.69, 0.70% | 0.237, 0.238 | |
-| `homes`, 10,000, 0.9 | 0.256, 0.257 | 14.7, 14.7% | 0.57, 0.57% | 0.279, 0.282 | 4.0, 3.6% |
+| `homes`, 10,000, 0.9 | 0.255, 0.257 | 14.7, 14.7% | 0.57, 0.57% | 0.279, 0.282 | 4.0, 3.6% |
 | Faults, 8,500, 0.8 | 0.229, 0.230 | 25.9, 26.0% | 7.0, 7.1% | 0.327, 0.329 | 14.3, 13.8% |
 | All of `zone-faults`, 10,000, 0.8, at 9caafc8b | 0.225, 0.225 | 20.9, 21.0% | 3.5, 3.3% | 0.313, 0.318 | 9.5, 9.0% |
+
+In `homes`, peers sent 13% more punches, which no tracker sees. I suspect timers of viewers that had run ahead.
+
+That test's scenario also ran on three real trackers with 1,900 viewers, once at a share of 0 and once at 0.8, side by side on 3 cores. Datagrams were 0.249 and
+0.247 a viewer and second, and 0.317 and 0.333 in the worst 5 s. Refreshes and repairs agreed within 3%, but joins were 2.6 and 2.3% of the exchanges. The trackers, mostly
+idle, took 0.55 and 0.46 cores. Neither run had a violation.
 
 100 fault schedules with a share of 0.7 had no violation. With home routers, 3 of 70 reported `live_source`, with full viewers too: the lab replayed
 exchanges over HTTPS as datagrams. It no longer does.
@@ -79,7 +85,7 @@ exchanges over HTTPS as datagrams. It no longer does.
 
 The mix is within 10%. **The trackers' CPU is not shown to be:** its median is 14% higher, and each arm varies by 20%. The generator was no cheaper.
 It took 20 cores for a million viewers, against 8 with the [options for large runs](../docs/lab-cluster.md#large-runs), so I suspect ZGC and its 20 threads. The server share
-is a point too low, for an unknown reason. `zone-faults` has not been compared on real trackers.
+is a point too low, for an unknown reason. `zone-faults` itself has not been compared on real trackers.
 
 ## What is left
 A larger saving needs a change of the agent, or a copy of it. If `ListRequester` depended on an interface in place of `PieceFetcher`, the lab could
