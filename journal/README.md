@@ -117,6 +117,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [An audit after explicit founding and the new fetch logic](audit-explicit-founding.md)
 - [A review of the checks that changed with explicit founding](replaced-checks-review.md)
 - [Testing diverged histories](testing-diverged-histories.md)
+- [Testing founding, rollbacks and the upgrade](testing-founding-and-upgrade.md)
 
 ## Bugs
 
@@ -142,6 +143,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
 - [watch-2: another shard assigns a failed pair again](bugs/watch-2.md)
+- [waiting-control: `status` reports ready while an emptied control group waits](bugs/waiting-control.md)
 
 ### Fixed
 

@@ -1,0 +1,11 @@
+# waiting-control: `status` reports ready while an emptied control group waits
+
+Status: open
+
+Found by a model that tried the fix of [stale-copy](stale-copy.md). The control group's three disks were emptied while a tracker without replicas was down.
+The group rightly waits for that tracker's copy, but `status` exited with 0 and showed a control leader. Writes got only "the control group is unavailable".
+`node recover` with that tracker's id repairs it, and prints that no group was forced.
+
+**Cause**, from reading. A node's report shows the elected leader, whether or not it has opened its term.
+
+**Test.** The system test `restore/empty_founders_adopt_stale_copy:status` is an expected failure.
