@@ -144,6 +144,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
 - [watch-2: another shard assigns a failed pair again](bugs/watch-2.md)
 - [waiting-control: `status` reports ready while an emptied control group waits](bugs/waiting-control.md)
+- [revived-report: a restore brings back a report that the operator has discarded](bugs/revived-report.md)
 
 ### Fixed
 
@@ -520,7 +521,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [reuse-5: servers revoke each other's copies if file times lag their clocks](bugs/reuse-5.md)
 - [reused-inode: recreating the directory of a credential changes the TLS key at the next start](bugs/reused-inode.md)
 - [reused-request-id: a write with a used request id gets 200 and has no effect](bugs/reused-request-id.md)
-- [revived-report: a restore brings back a report that the operator has discarded](bugs/revived-report.md)
 - [runbook-1: a restore revives a replaced title, and shortens its retention](bugs/runbook-1.md)
 - [runbook-2: a tracker that missed a key rotation captures its clients](bugs/runbook-2.md)
 - [runbook-3: after an undone withdrawal, a name gives the title that it replaced](bugs/runbook-3.md)
