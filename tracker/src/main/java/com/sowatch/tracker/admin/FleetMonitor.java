@@ -77,7 +77,7 @@ public final class FleetMonitor implements AutoCloseable {
     this.dataPlane = dataPlane;
     registry = new ServerRegistry(control.getStore());
     catalogue = new Catalogue(control.getStore());
-    control.getRpc().registerHandler(SAMPLE, _ -> localSample.get());
+    control.getRpc().registerHandler(SAMPLE, _ -> getLocalSample());
     control
         .getRpc()
         .registerHandler(
@@ -92,7 +92,7 @@ public final class FleetMonitor implements AutoCloseable {
 
   /** Returns the fleet as the shards that this tracker leads see it, or null if it leads none. */
   @Nullable FleetStatus findLocalStatus() {
-    Sample sample = localSample.get();
+    Sample sample = getLocalSample();
     return sample.shardCount == 0 ? null : describeFleet(sample);
   }
 
@@ -122,6 +122,12 @@ public final class FleetMonitor implements AutoCloseable {
 
   private List<Integer> listNodeIds() {
     return control.getLayout().getValue().getMemberIds();
+  }
+
+  /** A cached sample from before the first election would hide the servers that are down. */
+  private Sample getLocalSample() {
+    Sample sample = localSample.get();
+    return sample.shardCount == 0 ? takeSample() : sample;
   }
 
   private Sample takeSample() {
