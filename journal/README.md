@@ -437,6 +437,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [outage-5: servers' pauses lengthened the wait for a dead server](bugs/outage-5.md)
 - [outage-6: descriptors lost live servers while the trackers received no datagrams](bugs/outage-6.md)
 - [pace-1: small pieces were paced above a slow downlink's rate](bugs/pace-1.md)
+- [operator-input: service-variables, empty-asn, event-order and no-break-space](bugs/operator-input.md)
 - [pace-2: slow start on a long path counted as starvation](bugs/pace-2.md)
 - [pace-3: a player that measures from the first byte overestimated a slow downlink](bugs/pace-3.md)
 - [pace-4: without trackers, readers of small pieces stayed on one slot](bugs/pace-4.md)

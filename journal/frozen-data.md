@@ -16,3 +16,8 @@ The expected values are the released trackers' own audits. The generator is not 
 
 Two things would have made the test expire. Stored credentials end, so they are verified at a fixed instant and the test issues new ones from the stored ring.
 An inherited lease ends 30 s after an election, so the audits come first.
+
+## Release dc6fd203
+
+Its set was frozen from that release's own build, to guard the removal of the merging code. The cluster lost its disks twice, so that it has renumbered titles, a record and files that only followers have, and a set-aside founding.
+The test starts real servers and an account service on it, not only the trackers. That found a bug at once: while an unrelated title was diverged, a server did not rename a renumbered title's file, so its only copy did not play.
