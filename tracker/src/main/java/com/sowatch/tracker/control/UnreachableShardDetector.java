@@ -1,6 +1,7 @@
 package com.sowatch.tracker.control;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -26,8 +27,9 @@ final class UnreachableShardDetector {
         silentIds.stream().filter(id -> isServerHeard && !load.isOverloaded(id)).toList();
     sampleCounts.keySet().retainAll(suspectIds);
     suspectIds.forEach(id -> sampleCounts.merge(id, 1, Integer::sum));
-    return sampleCounts.keySet().stream()
-        .filter(id -> sampleCounts.get(id) >= MIN_SAMPLE_COUNT)
+    return sampleCounts.entrySet().stream()
+        .filter(entry -> entry.getValue() >= MIN_SAMPLE_COUNT)
+        .map(Map.Entry::getKey)
         .toList();
   }
 }
