@@ -46,6 +46,7 @@ The replaced system tests were read beside their originals. For the 151 ported s
 | `ShardRetentionTest`, `LinkProbeTest`, `NodeAnnouncerTest` | As strict, without the cases of older processes |
 | `DivergenceTest`, `CatalogueMigrationTest`, `DivergedRecordsTest`, after the testers' finds | As strict about states. They expect other advice, since no printed command deletes a title or ends a withdrawal |
 | The demo | As strict. Its first viewer has an id pass, since the corrupt peer would refuse a ticket for the real content |
+| `DatagramReplayerTest`, `SourceRatesTest` | As strict. They follow changes of the lab: exchanges over HTTPS are not replayed, and a source's rate ends before its session |
 | The lab's recorders and `BaselineViewer` | Unchanged for full viewers. A protocol viewer's bytes and lateness are not checked, by design |
 | `AdminApiTest`, `CandidateRelayTest`, `CertificateValidityTest`, `CopyPassTest`, `DataPlaneTest`, `DirectPathTest`, `DrainCompletionTest`, `HungFileTest`, `LocationCacheTest`, `RecoveryRuleTest`, `ShardRankingTest`, `StaleAccountServiceTest`, `TicketAndPassTest`, `TrackerOutageTest`, `TransportTest`, `VoteConfirmationTest` | Only signatures, comments or `--wait=0` |
 
@@ -57,6 +58,9 @@ The replaced system tests were read beside their originals. For the 151 ported s
 | `restore/upgrade_loses_admin_writes` | Stricter. As before, a refused write counts for nothing, so the eight writes to mixed versions prove little if all are refused |
 | `maps/restore_stops_following` | As strict as is possible. The race that it was written for needs a restore into a running cluster, which no longer exists |
 | `restore/recovery_drops_write_on_running_trackers`, `control/empty_founders_fork_catalogue`, `catalogue/server_carries_deletion_between_clusters`, `delayed_delete_destroys_new_title`, `maps/paused_tracker_replays_policy`, `paused_tracker_replays_push` | Read in full. As strict |
+| `field/tracker_clock_ahead_reports_ready` | A stricter assertion, with another fault: the clock is wrong from a restart on. A founding beside a wrong clock is no longer tested |
+| `divergence/random_histories` and the other former expected failures | They must now pass, with unchanged assertions except for the clock test above |
+| Every changed `seconds` | It orders the tests and sets the runner's timeout. No assertion reads it |
 | The other ports | Every script has one. The missing literals are ports, status codes, buffer sizes, unused code or code that moved to the harness. That comparison finds a number that is gone, but not changed logic |
 
 **What no check covers.** The deleted merge also kept the policy and the maps of two foundings. Followers hold neither, so a restore or a rollback of all disks loses those written since, unreported unless a tracker still has a later copy. The backup timer is the only protection.
