@@ -29,7 +29,7 @@ All processes were real, on a shared machine: three cores for a tracker audit, a
 No list named a source that had been silent for more than 14.9 s. With a quorum that clients could reach, no shard went more than 1.5 s without a list.
 Seeds 4103 and 4105 ended before the lab's report, so their background of 3,000 and 5,000 viewers was not counted.
 
-3f319748 is the final product, apart from c83abf69, which changes only `status` and was not audited. On it `audit:rolled_back_disks`, `extended_mutations` and `check_wire` passed too; the first also reported lost admin writes, as it should. `audit_mutations` was not repeated.
+3f319748 is the final product, apart from c83abf69, which changes only `status`, and bd5bb85f, a fix for static analysis. Neither was audited. On it `audit:rolled_back_disks`, `extended_mutations` and `check_wire` passed too; the first also reported lost admin writes, as it should. `audit_mutations` was not repeated.
 
 In seed 4102, 22 lists gave copiers a peer of the background, which the checker does not know. The other was a pass for other content under a withdrawn title's id, which got `NOT_GRANTED` where the checker expected `TITLE_WITHDRAWN`.
 The product was right both times. Copiers now skip the background's titles, and such a pass must get either refusal.
