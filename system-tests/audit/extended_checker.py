@@ -274,8 +274,9 @@ class ExtendedChecker(Checker):
             )
         fields = exchange.get("access_pass") and decode_access_pass(exchange["access_pass"])
         title_id = fields and fields["title_id"]
-        if fields and fields["mac"].startswith(OTHER_CONTENT_TAG.hex()):
+        if fields and fields["mac"].startswith((OTHER_CONTENT_TAG.hex(), "0" * 32)):
             # It names other content than the title with that id, whether or not that is withdrawn.
+            # The first bytes of a forged MAC read as a content tag.
             self.counts["passes for other content"] += 1
             if reason not in ("NOT_GRANTED", "TITLE_WITHDRAWN"):
                 self.report_violation(
