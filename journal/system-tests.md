@@ -73,3 +73,16 @@ In `check_scripted_promises`, a burst of 150 heartbeats got 18 replies, while an
 
 **Not covered.** The scripted clients that make their own credentials present id passes. Only the audit, the clients of `guards/` and `address_family_mismatch`, and real viewers, present passes with a content tag.
 `server-shortage`, `slow-downlinks` and `mixed-bitrates` never had a script with a limit, and remain scenarios.
+
+## The first run of the whole suite
+
+At 3f319748, on 27 cores, without the `audit` area, which [ran beside it](audit-explicit-founding.md). For part of the time the Java tests shared those cores at idle priority.
+Of 199 tests, 188 passed, 8 failed as expected, and 3 did neither. It took 19 minutes.
+
+| Test | Result | Afterwards |
+|---|---|---|
+| `core/urgent_request_gets_dead_server` | Setup failed: a viewer's first list did not name the server | It passed when run again. The cause was not traced |
+| `load/generator_lag_gives_false_silence` | Setup failed: the generator was over 30 s behind | The same again on two cores, where it had passed at 3050f828. It passed on four, and now gets four. Whether the generator has become slower was not measured |
+| `load/commit_latency_step_misroutes_heartbeats` | Unexpected pass: 0.49% unanswered, against 2.69% earlier | Nothing has fixed late-reply, so the test shows it only in some runs |
+
+Two small product commits followed this run: c83abf69 (`status` in the 2 s after a restart) and bd5bb85f (no change of behavior).

@@ -60,4 +60,4 @@ def check_violations():
     )
 
 
-run_test(check_violations, seconds=150, cores=2)
+run_test(check_violations, seconds=150, cores=4)
