@@ -143,6 +143,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
 - [watch-2: another shard assigns a failed pair again](bugs/watch-2.md)
+- [unmapped-peers: `disable-peers` for every ISP left peers on outside the map](bugs/unmapped-peers.md)
 - [waiting-control: `status` reports ready while an emptied control group waits](bugs/waiting-control.md)
 - [revived-report: a restore brings back a report that the operator has discarded](bugs/revived-report.md)
 

@@ -27,6 +27,7 @@ public final class SwarmRegistry {
   private final LargeRecordLimiter largeRecords = new LargeRecordLimiter();
   private long maxSwarmCount = Long.MAX_VALUE;
   private ShardPolicy policy = ShardPolicy.DEFAULT;
+  private ServerOnlyIsps serverOnlyIsps = new ServerOnlyIsps(policy.serverOnlyIsps());
   private long loadWindowStartMs;
 
   public SwarmRegistry(Locator locator, long nowMs) {
@@ -43,12 +44,13 @@ public final class SwarmRegistry {
   public ShardPolicy replacePolicy(ShardPolicy newPolicy) {
     ShardPolicy previous = policy;
     policy = newPolicy;
+    serverOnlyIsps = new ServerOnlyIsps(policy.serverOnlyIsps());
     return previous;
   }
 
   public boolean isServerOnly(Member peer) {
-    return !policy.serverOnlyIsps().isEmpty()
-        && policy.serverOnlyIsps().contains(locator.findIspName(peer));
+    return !serverOnlyIsps.isEmpty()
+        && serverOnlyIsps.containsGroup(locator.getTopology(), locator.locateMember(peer));
   }
 
   /** Such peers stay out of the indexes, where they would exhaust a search. */
