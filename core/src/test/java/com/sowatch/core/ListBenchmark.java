@@ -139,10 +139,12 @@ public class ListBenchmark {
 
   private Reply sendExchange(
       Sender sender, Purpose purpose, Stamp echo, Offer offer, Demand demand) {
-    shard.handleExchange(
-        sender,
-        new Exchange(0, 1, ++exchangeSequence, purpose, echo, 1, offer, demand, Usage.NONE, 0),
-        NOW_MS);
-    return shard.sealBatch().replies().getFirst().reply();
+    Reply reply =
+        shard.handleExchange(
+            sender,
+            new Exchange(0, 1, ++exchangeSequence, purpose, echo, 1, offer, demand, Usage.NONE, 0),
+            NOW_MS);
+    shard.sealBatch();
+    return reply;
   }
 }

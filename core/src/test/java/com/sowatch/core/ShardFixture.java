@@ -124,20 +124,19 @@ final class ShardFixture {
 
   /** Returns the reply after committing it, or null if the shard ignores the exchange. */
   @Nullable Reply deliverExchange(Sender sender, Exchange exchange) {
-    Reply refusal = shard.handleExchange(sender, exchange, nowMs);
-    List<Batch.AddressedReply> replies = commitBatch();
-    return replies.isEmpty() ? refusal : replies.getLast().reply();
+    Reply reply = shard.handleExchange(sender, exchange, nowMs);
+    commitBatch();
+    return reply;
   }
 
-  private List<Batch.AddressedReply> commitBatch() {
+  private void commitBatch() {
     Batch batch = shard.sealBatch();
     if (batch == null) {
-      return List.of();
+      return;
     }
     table.apply(batch.records());
     loggedBytes += batch.records().length - 1; // Without the format version.
     notices.addAll(batch.notices());
-    return batch.replies();
   }
 
   private ScriptedClient registerSource(ScriptedClient source, int slotCount, Holding holding) {

@@ -8,6 +8,7 @@ import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Timing;
 import java.util.LinkedHashSet;
@@ -56,9 +57,10 @@ class ShardLivenessTest {
     ScriptedClient peer = fixture.addPeer(0, 5, 0, 50);
     fixture.sources.clear();
 
-    fixture.shard.handleExchange(
-        peer.sender, peer.buildExchange(Purpose.HEARTBEAT, null), 13_000, fixture.nowMs);
-    assertThat(fixture.shard.sealBatch().replies().getFirst().reply().paceMs()).isEqualTo(13_000);
+    Reply reply =
+        fixture.shard.handleExchange(
+            peer.sender, peer.buildExchange(Purpose.HEARTBEAT, null), 13_000, fixture.nowMs);
+    assertThat(reply.paceMs()).isEqualTo(13_000);
 
     fixture.advanceTime(14_000);
     assertThat(fixture.findSourceId(0, 5)).isEqualTo(peer.peerId);

@@ -18,6 +18,10 @@ public interface ClientTransport<D extends ReceivedDatagram> {
    */
   default void sendNotice(Sender recipient, RendezvousNotice notice) {}
 
+  default ReplyBuffer createReplyBuffer() {
+    return ReplyBuffer.createUnencoded(this);
+  }
+
   default void flush() {}
 
   /** While reading is off, datagrams wait in the receive buffer. */

@@ -8,6 +8,7 @@ import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Timing;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Objects;
@@ -40,7 +41,14 @@ public final class ShardLeader {
   /** {@code datagramCount} is the part of {@code exchangeCount} that did not come over HTTPS. */
   record ExchangeCounts(int exchangeCount, int datagramCount) {}
 
-  private record PendingBatch(Batch batch, long proposedMs, int shardCount) {}
+  /** {@code openedMs} is when the first reply was decided. */
+  private record PendingBatch(
+      Batch batch,
+      ReplyBuffer replies,
+      int replyCount,
+      long openedMs,
+      long proposedMs,
+      int shardCount) {}
 
   final int shardId;
 
@@ -51,7 +59,6 @@ public final class ShardLeader {
   private final Queue<PendingBatch> pendingBatches = new ArrayDeque<>();
   private long pendingBytes;
   private long committedMs;
-  private int batchExchangeCount;
   private @Nullable RoutingTable appliedRouting;
   private @Nullable ShardPolicy appliedPolicy;
   private boolean isEnded;
@@ -60,6 +67,11 @@ public final class ShardLeader {
   private long commitDelayMs;
   private long healthyMs;
   private long timelyCommitMs;
+
+  // Of the batch that has not been proposed yet.
+  private ReplyBuffer replies;
+  private int replyCount;
+  private long openedMs;
 
   // Since the runtime last published its load.
   private int exchangeCount;
@@ -75,6 +87,7 @@ public final class ShardLeader {
     this.log = log;
     this.runtime = runtime;
     node = runtime.node;
+    replies = runtime.transport.createReplyBuffer();
     committedMs = nowMs;
     healthyMs = nowMs;
     timelyCommitMs = nowMs;
@@ -150,11 +163,18 @@ public final class ShardLeader {
   /** Returns a refusal to send at once, or null if any reply follows a commit. */
   @Nullable Reply handleExchange(Sender sender, Exchange exchange, int paceMs, long nowMs) {
     try {
-      Reply refusal = shard.handleExchange(sender, exchange, paceMs, nowMs);
-      if (++batchExchangeCount >= MAX_BATCH_EXCHANGE_COUNT) {
+      Reply reply = shard.handleExchange(sender, exchange, paceMs, nowMs);
+      if (reply == null || reply.acknowledgement() == null) {
+        return reply;
+      }
+      if (replyCount++ == 0) {
+        openedMs = nowMs;
+      }
+      replies.addReply(sender, reply);
+      if (replyCount >= MAX_BATCH_EXCHANGE_COUNT) {
         proposeBatch(nowMs);
       }
-      return refusal;
+      return null;
     } catch (RuntimeException e) {
       abandonTerm(e);
       return node.refuseAsNonLeader(exchange);
@@ -214,7 +234,7 @@ public final class ShardLeader {
   void endTerm() {
     isEnded = true;
     for (PendingBatch pending : pendingBatches) {
-      runtime.observer.onRepliesDiscarded(pending.batch().replies().size());
+      runtime.observer.onRepliesDiscarded(pending.replyCount());
     }
     pendingBatches.clear();
   }
@@ -233,12 +253,19 @@ public final class ShardLeader {
   }
 
   private void proposeBatch(long nowMs) {
-    batchExchangeCount = 0;
     Batch batch = shard.sealBatch();
     if (batch != null) {
       pendingBatches.add(
-          new PendingBatch(batch, nowMs, shard.getShardCountRecord().getRecordedCount()));
+          new PendingBatch(
+              batch,
+              replies,
+              replyCount,
+              openedMs,
+              nowMs,
+              shard.getShardCountRecord().getRecordedCount()));
       pendingBytes += batch.records().length;
+      replies = runtime.transport.createReplyBuffer();
+      replyCount = 0;
       log.proposeRecords(batch.records(), this::completeBatch);
     }
   }
@@ -255,11 +282,12 @@ public final class ShardLeader {
     long nowMs = runtime.scheduler.readMs();
     committedMs = nowMs;
     commitDelayMs = nowMs - pending.proposedMs();
-    if (batch.isDeliverable(nowMs)) {
-      runtime.sendBatch(batch);
-      runtime.observer.onRepliesSent(batch.replies().size(), nowMs - batch.openedMs());
+    // After a pause, the replies may name silent sources.
+    if (nowMs - pending.openedMs() < Timing.REPLY_TIMEOUT_MS) {
+      runtime.sendBatch(pending.replies(), batch);
+      runtime.observer.onRepliesSent(pending.replyCount(), nowMs - pending.openedMs());
     } else {
-      runtime.observer.onRepliesDiscarded(batch.replies().size());
+      runtime.observer.onRepliesDiscarded(pending.replyCount());
     }
     notifyIfDrained();
   }

@@ -46,7 +46,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   final NodeContext node;
   final Scheduler scheduler;
   final RuntimeObserver observer;
-  private final ClientTransport<D> transport;
+  final ClientTransport<D> transport;
   private final RandomGenerator random;
   private final int readPauseMs;
   private final LoadMeter meter;
@@ -218,11 +218,9 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   }
 
   /** Replies go first, so that a viewer opens its router before its source punches. */
-  void sendBatch(Batch batch) {
+  void sendBatch(ReplyBuffer replies, Batch batch) {
     meter.recordIdleTime(scheduler.readMs());
-    for (Batch.AddressedReply addressed : batch.replies()) {
-      transport.sendReply(addressed.recipient(), addressed.reply());
-    }
+    replies.sendReplies();
     for (Batch.AddressedNotice addressed : batch.notices()) {
       transport.sendNotice(addressed.recipient(), addressed.notice());
     }

@@ -20,8 +20,10 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.TrackerDirectory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -50,6 +52,8 @@ final class TestSystem implements HostRuntime {
           return ticket;
         }
       };
+
+  private final Map<Integer, List<Runnable>> deliveriesByShardId = new HashMap<>();
 
   /** Changes an exchange after it was recorded; null drops it. */
   UnaryOperator<Exchange> exchangeFault = exchange -> exchange;
@@ -89,7 +93,10 @@ final class TestSystem implements HostRuntime {
         Batch batch = shards[shardId].sealBatch();
         if (batch != null) {
           tables.get(shardId).apply(batch.records());
-          batch.replies().forEach(reply -> deliverReply(reply.recipient(), reply.reply()));
+          List<Runnable> deliveries = deliveriesByShardId.remove(shardId);
+          if (deliveries != null) {
+            deliveries.forEach(Runnable::run);
+          }
         }
       }
     }
@@ -139,12 +146,16 @@ final class TestSystem implements HostRuntime {
   @Override
   public void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs) {
     Exchange received = exchangeFault.apply(exchange);
-    Reply refusal =
+    Reply reply =
         received == null
             ? null
             : shards[exchange.shardId()].handleExchange(sender, received, getShardTime());
-    if (refusal != null) {
-      deliverReply(sender, refusal);
+    if (reply != null && reply.acknowledgement() == null) {
+      deliverReply(sender, reply);
+    } else if (reply != null) {
+      deliveriesByShardId
+          .computeIfAbsent(exchange.shardId(), _ -> new ArrayList<>())
+          .add(() -> deliverReply(sender, reply));
     }
   }
 

@@ -166,9 +166,10 @@ final class JitWarmUp {
     var origin = new Endpoint(address.high(), address.low(), 1);
     var sender = new DatagramSender(request.getCredential(), origin, socket, datagram.limit());
     shard.prefetchMembers(new long[] {client.id}, 1);
-    Reply refusal = shard.handleExchange(sender, request.getExchange(), nowMs);
-    if (refusal != null) {
-      client.receiveReply(refusal);
+    Reply reply = shard.handleExchange(sender, request.getExchange(), nowMs);
+    if (reply != null) {
+      codec.sealReply(sender.getPeerId(), sender.getSessionKey(), reply);
+      client.receiveReply(reply);
     }
   }
 
@@ -178,11 +179,6 @@ final class JitWarmUp {
     Batch batch = shard.sealBatch();
     if (batch != null) {
       table.apply(batch.records());
-      for (Batch.AddressedReply addressed : batch.replies()) {
-        var recipient = (ClientSender) addressed.recipient();
-        codec.sealReply(recipient.getPeerId(), recipient.getSessionKey(), addressed.reply());
-        clients.get((int) recipient.getPeerId()).receiveReply(addressed.reply());
-      }
     }
   }
 }
