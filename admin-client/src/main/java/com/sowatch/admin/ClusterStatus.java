@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isReady whether the trackers are, the fleet is not {@linkplain FleetStatus#isDegraded
  *     degraded}, and the catalogue has not diverged
- * @param areTrackersReady whether every group has a leader and all of its replicas, on ready nodes
+ * @param areTrackersReady whether every group has a leader and all of its replicas, on ready nodes,
+ *     and the control group commits
  * @param isBalanced whether no replica or leadership is due to move
  * @param groups the shards in order, then the control group
  */

@@ -22,6 +22,7 @@ import com.sowatch.tracker.control.Placement;
 import com.sowatch.tracker.control.RecoveryGuard;
 import com.sowatch.tracker.control.TrackerNode;
 import com.sowatch.tracker.control.WriteGuard;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster's status, and changes of its membership. */
 public final class ClusterRoutes {
+  /** With the second that a poll of the nodes may take, below the 5 s that clients wait. */
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
+
   private static final int MAX_HOT_TITLE_COUNT = 10;
 
   private static final int MAX_SERVER_COUNT = 20;
@@ -136,13 +140,18 @@ public final class ClusterRoutes {
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       Future<FleetStatus> servers = executor.submit(fleet::collectStatus);
       Future<List<String>> texts = executor.submit(warnings::collectWarnings);
+      ClusterView view = control.collectView();
+      // An elected leader may be unable to commit, so only a commit proves that writes work.
+      boolean canCommit =
+          view.findLeader(view.layout().groups().getLast()) != null
+              && control.getStore().canCommit(COMMIT_TIMEOUT);
       return describeCluster(
-          control.collectView(), NodeRpc.awaitResult(servers), NodeRpc.awaitResult(texts));
+          view, canCommit, NodeRpc.awaitResult(servers), NodeRpc.awaitResult(texts));
     }
   }
 
   private ClusterStatus describeCluster(
-      ClusterView view, FleetStatus servers, List<String> warningTexts) {
+      ClusterView view, boolean canCommit, FleetStatus servers, List<String> warningTexts) {
     Layout layout = view.layout();
     Map<Integer, NodeReport.LedShard> shards = view.findLedShards();
     List<Integer> otherIds = OtherFounding.listNodeIds(view);
@@ -150,16 +159,20 @@ public final class ClusterRoutes {
     if (!otherIds.isEmpty()) {
       allWarnings.addFirst(OtherFounding.describeContact(otherIds));
     }
+    if (!canCommit) {
+      allWarnings.add("the control group commits nothing, so admin writes are refused");
+    }
+    boolean areTrackersReady = canCommit && view.isReady();
     CatalogueStatus catalogue = followers.getStatus();
     return new ClusterStatus(
         clusterId,
         control.getNodeId(),
         control.getRoutingVersion(),
-        view.isReady()
+        areTrackersReady
             && !servers.isDegraded()
             && otherIds.isEmpty()
             && catalogue.divergedTitleCount() == 0,
-        view.isReady(),
+        areTrackersReady,
         view.isBalanced(),
         layout.getMembers().stream().map(node -> describeNode(view, node)).toList(),
         IntStream.range(0, layout.groups().size())

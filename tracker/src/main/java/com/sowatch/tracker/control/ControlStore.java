@@ -197,6 +197,11 @@ public final class ControlStore implements AutoCloseable {
     confirmCopy(READ_TIMEOUT);
   }
 
+  /** Returns whether a commit through this tracker succeeds within {@code timeout}. */
+  public boolean canCommit(Duration timeout) throws InterruptedException {
+    return barrier.awaitConfirmation(timeout);
+  }
+
   private void confirmCopy(Duration timeout) throws InterruptedException {
     if (!barrier.awaitConfirmation(timeout)) {
       throw new ReplicationException(

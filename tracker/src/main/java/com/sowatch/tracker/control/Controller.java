@@ -4,6 +4,7 @@ import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.core.routing.SplitPlanner;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.replication.Replica;
+import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.map.ControlMapCluster;
 import java.io.IOException;
 import java.util.Collection;
@@ -152,7 +153,13 @@ final class Controller implements AutoCloseable {
     splitPlanner = new SplitPlanner();
     unusableReplicas = new UnusableReplicaDetector(settings.replacementTimeout());
     voterPlanner = new VoterPlanner(settings.replacementTimeout());
-    recovery.openLeadership(reports);
+    try {
+      recovery.openLeadership(reports);
+      reporter.termProblem = "";
+    } catch (ReplicationException e) {
+      reporter.termProblem = String.valueOf(e.getMessage());
+      throw e;
+    }
   }
 
   private List<Integer> chooseSuccessors(ClusterView view, long nowMs) {

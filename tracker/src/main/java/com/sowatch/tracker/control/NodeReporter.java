@@ -52,6 +52,7 @@ final class NodeReporter {
   volatile String nodeIdProblem = "";
   volatile String mapProblem = "";
   volatile String certificateProblem = "";
+  volatile String termProblem = "";
   volatile List<Integer> keyIds = List.of();
   volatile boolean isStopping;
 
@@ -212,6 +213,9 @@ final class NodeReporter {
     Layout current = layout.getValue();
     if (!current.getMemberIds().contains(self.id())) {
       return "not a member";
+    }
+    if (!termProblem.isEmpty() && store.getServer().isElected() && !store.isLeader()) {
+      return termProblem;
     }
     if (isCopyStale()) {
       return "cannot fetch from the control leader";
