@@ -1323,6 +1323,7 @@ components:
         connectivity: {$ref: '#/components/schemas/Connectivity'}
         wake_shard_id: {type: integer}
         is_copier: {type: boolean}
+        capabilities: {type: integer}
     Connectivity:
       type: object
       required: [reachability, mapping_cookie, is_rendezvous_requested]

@@ -66,6 +66,7 @@ def check_test_vectors(document):
     access_pass = issue_access_pass(active_key, 1001, 7, EXPIRY)
     content_pass = issue_access_pass(active_key, 1001, 7, EXPIRY, bytes.fromhex("696992647e06"))
     exchange = {**EXAMPLE_EXCHANGE, "access_pass": access_pass}
+    version_0_exchange = {**exchange, "schema_version": 0}
     reply = Credential.parse_text(vectors["credential"]).open_reply(bytes.fromhex(vectors["reply"]))
     assert_matches(
         "reply",
@@ -98,10 +99,12 @@ def check_test_vectors(document):
             "token": credential.token.hex(),
             "session_key": credential.session_key.hex(),
             "credential": credential.format_text(),
-            "request_plaintext": encode_message("exchange", exchange).hex(),
-            "request": credential.seal_exchange(exchange, (1).to_bytes(NONCE_BYTES, "big")).hex(),
+            "request_plaintext": encode_message("exchange", version_0_exchange).hex(),
+            "request": credential.seal_exchange(
+                version_0_exchange, (1).to_bytes(NONCE_BYTES, "big")
+            ).hex(),
             "reply": credential.seal_message(
-                "reply", reply, (2).to_bytes(NONCE_BYTES, "big")
+                "reply", {**reply, "schema_version": 0}, (2).to_bytes(NONCE_BYTES, "big")
             ).hex(),
             "ticket": format_ticket(
                 {"ticket": issue_ticket(credential.ticket_key, 77, 1002, 7, INCARNATION, 39000)}
@@ -150,6 +153,7 @@ def check_round_trips():
                 "late_piece_count": 1,
                 "direct_kibibytes": 6,
                 "is_retry": True,
+                "capabilities": 1,
                 "lease_ids": [7, 8],
                 "delivered_kibibytes": [0, 9],
                 "released_leases": [[10, 11]],

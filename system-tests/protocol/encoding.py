@@ -103,16 +103,18 @@ def create_hex_codec(byte_count: int) -> Codec:
 
 class Block:
     """The fixed fields of a message or a group entry. Each field is (name, type) or (name, type,
-    default).
+    default). The fields beyond `version_0_size` bytes were added in schema version 1, and are read
+    as zeros if the block ends before them.
     """
 
-    def __init__(self, *fields: tuple[Any, ...]) -> None:
+    def __init__(self, *fields: tuple[Any, ...], version_0_size: int | None = None) -> None:
         self.names = [field[0] for field in fields]
         self.codecs = {field[0]: field[1] for field in fields if isinstance(field[1], Codec)}
         self.defaults = {field[0]: field[2] for field in fields if len(field) == 3}
         self.layout = struct.Struct(
             ">" + "".join(getattr(field[1], "layout", field[1]) for field in fields)
         )
+        self.version_0_size = self.layout.size if version_0_size is None else version_0_size
 
     def pack_fields(self, fields: Message) -> bytes:
         items = {**self.defaults, **fields}
@@ -121,6 +123,8 @@ class Block:
         return self.layout.pack(*[items[name] for name in self.names])
 
     def unpack_fields(self, content: bytes) -> Message:
+        if len(content) >= self.version_0_size:
+            content = content.ljust(self.layout.size, b"\0")
         fields = dict(zip(self.names, self.layout.unpack_from(content)))
         for name, codec in self.codecs.items():
             fields[name] = codec.decode_value(fields[name])

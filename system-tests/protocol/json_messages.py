@@ -91,8 +91,9 @@ def encode_json_exchange(exchange: Message) -> tuple[str, Message]:
     ]
     if released_leases := body.pop("released_leases", ()):
         usage["released_leases"] = encode_json_leases(released_leases)
-    if not body["is_retry"]:
-        del body["is_retry"]
+    for name in ("is_retry", "capabilities"):
+        if not body[name]:
+            del body[name]
     access_pass = body.pop("access_pass", None)
     path_prefix = f"/passes/{format_access_pass(access_pass)}" if access_pass else ""
     return f"{path_prefix}/v1/exchange", {**body, "usage": usage}

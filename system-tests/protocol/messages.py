@@ -9,6 +9,7 @@ A message is a JSON-serializable dictionary with the field names of docs/protoco
 - An offer contains the fields of `update`, and an exchange those of `usage`. `usage.leases` is
   `lease_ids`, the parallel list `delivered_kibibytes`, and `released_leases`, a list of
   [lease_id, positive kibibytes].
+- With `schema_version` 0, a message is encoded as release dc6fd203 does.
 - Encoders require the fields that have no default in their `Block`, and validate nothing else.
   Decoders omit absent parts, but an exchange always has `offer` and `demand`, which may be None.
 """
@@ -57,7 +58,7 @@ REACHABILITIES = ("UNKNOWN", "OPEN", "INDEPENDENT_MAPPING", "DEPENDENT_MAPPING",
 PATH_KINDS = ("TCP", "DIRECT", "RENDEZVOUS")
 PUNCH_PREFIX = b"\x02\x7f"
 SCHEMA_ID = 1
-SCHEMA_VERSION = 0
+SCHEMA_VERSION = 1
 ZERO_STAMP = (0, 0, 0)
 NO_SHARD_ID = 0xFFFF
 TITLES_PER_SCOPE = 512
@@ -115,6 +116,8 @@ EXCHANGE = Block(
     ("late_piece_count", "H", 0),
     ("direct_kibibytes", "i", 0),
     ("is_retry", "?", False),
+    ("capabilities", "i", 0),
+    version_0_size=64,
 )
 OFFER = Block(
     ("port", "H"),
@@ -354,10 +357,12 @@ KINDS_BY_TEMPLATE_ID = {template.template_id: kind for kind, template in TEMPLAT
 
 def encode_message(kind: str, message: Message) -> bytes:
     template = TEMPLATES[kind]
-    header = struct.pack(
-        ">4H", template.block.layout.size, template.template_id, SCHEMA_ID, SCHEMA_VERSION
-    )
-    return header + template.block.pack_fields(message) + template.encode_groups(message)
+    version = message.get("schema_version", SCHEMA_VERSION)
+    fields = template.block.pack_fields(message)
+    if version == 0:
+        fields = fields[: template.block.version_0_size]
+    header = struct.pack(">4H", len(fields), template.template_id, SCHEMA_ID, version)
+    return header + fields + template.encode_groups(message)
 
 
 def decode_message(plaintext: bytes) -> tuple[str, Message]:

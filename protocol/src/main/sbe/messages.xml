@@ -1,13 +1,16 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!--
   The plaintext of datagrams; docs/protocol.md specifies the meaning of each field. An optional part
-  is a group of 0 or 1 entries. To stay compatible, only append fields to a block, raise the schema's
-  version, and give them that sinceVersion. Readers accept a higher version than their own.
+  is a group of 0 or 1 entries. To stay compatible, only append fields to a block and groups to a
+  message, and give them the schema's version as sinceVersion. Readers accept a higher version than
+  their own, and take a field as absent if the block ends before it.
 
   Version 0: the layout of release dc6fd203.
+  Version 1: the exchange has capabilities, and a tracker uses an addition only with a client that
+  has declared it there.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="com.sowatch.protocol.sbe"
-                   id="1" version="0" byteOrder="bigEndian">
+                   id="1" version="1" byteOrder="bigEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -113,6 +116,8 @@
     <field id="9" name="latePieceCount" type="uint16"/>
     <field id="10" name="directKibibytes" type="int32"/>
     <field id="11" name="isRetry" type="BooleanCode"/>
+    <!-- The bits of com.sowatch.protocol.Capabilities. -->
+    <field id="12" name="capabilities" type="int32" sinceVersion="1"/>
     <group id="20" name="offer">
       <field id="21" name="port" type="uint16"/>
       <field id="22" name="budget" type="uint16"/>

@@ -162,7 +162,8 @@ class ExtremeExchangeTest {
         isExtreme(),
         isExtreme() ? null : connectivity,
         isExtreme() ? pick(0, Limits.MAX_SHARD_COUNT - 1) : null,
-        isCopier);
+        isCopier,
+        isExtreme() ? -1 : 0);
   }
 
   private Demand drawDemand(ScriptedClient client) {

@@ -2,6 +2,7 @@ package com.sowatch.core;
 
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Cadence;
+import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
@@ -196,7 +197,8 @@ final class ScriptedClient {
             : new Connectivity(
                 reachability, mappingCookie, isRendezvousRequested, localEndpoint, keyFingerprint),
         wakeShardId,
-        false);
+        false,
+        Capabilities.NONE);
   }
 
   Reply send(Exchange exchange) {

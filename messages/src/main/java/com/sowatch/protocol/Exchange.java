@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param wakeShardId if the sender offers only cached titles here, the shard that gets its
  *     heartbeats. It is then dormant whenever its demand weight is 0
  * @param isCopier without a demand, the sender asks for a copy order; with one, it is copying
+ * @param capabilities the {@link Capabilities} of the sender
  */
 public record Exchange(
     int shardId,
@@ -31,7 +32,8 @@ public record Exchange(
     @OptionalField(omitsDefault = true) boolean isRetry,
     @OptionalField @Nullable Connectivity connectivity,
     @OptionalField @Nullable Integer wakeShardId,
-    @OptionalField(omitsDefault = true) boolean isCopier) {
+    @OptionalField(omitsDefault = true) boolean isCopier,
+    @OptionalField(omitsDefault = true) int capabilities) {
   public Exchange {
     if (wakeShardId != null) {
       Arguments.checkRange("wakeShardId", wakeShardId, 0, Limits.MAX_SHARD_COUNT - 1);
@@ -69,7 +71,8 @@ public record Exchange(
         false,
         null,
         null,
-        false);
+        false,
+        Capabilities.NONE);
   }
 
   public Exchange(
@@ -99,28 +102,43 @@ public record Exchange(
         isRetry,
         connectivity,
         null,
-        false);
+        false,
+        Capabilities.NONE);
+  }
+
+  /** Returns whether the sender has declared {@code capability}, a bit of {@link Capabilities}. */
+  public boolean hasCapability(int capability) {
+    return (capabilities & capability) != 0;
+  }
+
+  public Exchange withCapabilities(int newCapabilities) {
+    return newCapabilities == capabilities
+        ? this
+        : copy(isRetry, connectivity, wakeShardId, isCopier, newCapabilities);
   }
 
   public Exchange withRetry(boolean newIsRetry) {
-    return newIsRetry == isRetry ? this : copy(newIsRetry, connectivity, wakeShardId, isCopier);
+    return newIsRetry == isRetry
+        ? this
+        : copy(newIsRetry, connectivity, wakeShardId, isCopier, capabilities);
   }
 
   public Exchange withConnectivity(@Nullable Connectivity newConnectivity) {
-    return copy(isRetry, newConnectivity, wakeShardId, isCopier);
+    return copy(isRetry, newConnectivity, wakeShardId, isCopier, capabilities);
   }
 
   public Exchange withCacheRole(@Nullable Integer newWakeShardId, boolean newIsCopier) {
     return Objects.equals(newWakeShardId, wakeShardId) && newIsCopier == isCopier
         ? this
-        : copy(isRetry, connectivity, newWakeShardId, newIsCopier);
+        : copy(isRetry, connectivity, newWakeShardId, newIsCopier, capabilities);
   }
 
   private Exchange copy(
       boolean newIsRetry,
       @Nullable Connectivity newConnectivity,
       @Nullable Integer newWakeShardId,
-      boolean newIsCopier) {
+      boolean newIsCopier,
+      int newCapabilities) {
     return new Exchange(
         shardId,
         incarnation,
@@ -135,6 +153,7 @@ public record Exchange(
         newIsRetry,
         newConnectivity,
         newWakeShardId,
-        newIsCopier);
+        newIsCopier,
+        newCapabilities);
   }
 }

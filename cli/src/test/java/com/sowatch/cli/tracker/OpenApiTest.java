@@ -209,15 +209,7 @@ class OpenApiTest {
                       0)));
           assertThat(reply.get().list()).as("the list of %s", reply).isNotNull();
         });
-    long leaseId = reply.get().list().assignments().getFirst().ticket().leaseId();
-    var usage =
-        new Usage(
-            List.of(new HeldLease(leaseId, 1)),
-            List.of(new SourceFailure(VIEWER_ID + 1, FailureKind.SLOW)),
-            1,
-            0,
-            0,
-            List.of(new HeldLease(1, 1)));
+    Usage usage = createUsage(reply.get().list().assignments().getFirst().ticket().leaseId());
     Stamp stamp = findStamp(reply.get());
     sendExchange(
         new Exchange(
@@ -245,7 +237,8 @@ class OpenApiTest {
                 0,
                 true,
                 CONNECTIVITY)
-            .withCacheRole(0, true));
+            .withCacheRole(0, true)
+            .withCapabilities(1));
     assertThat(
             sendExchange(
                     new Exchange(
@@ -419,5 +412,15 @@ class OpenApiTest {
 
   private static List<String> listNames(Enum<?>[] constants) {
     return Stream.of(constants).map(Enum::name).toList();
+  }
+
+  private static Usage createUsage(long leaseId) {
+    return new Usage(
+        List.of(new HeldLease(leaseId, 1)),
+        List.of(new SourceFailure(VIEWER_ID + 1, FailureKind.SLOW)),
+        1,
+        0,
+        0,
+        List.of(new HeldLease(1, 1)));
   }
 }

@@ -2,6 +2,7 @@ package com.sowatch.protocol.wire;
 
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Cadence;
+import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
@@ -61,7 +62,8 @@ final class ExchangeFormat {
         .pieceCount(usage.pieceCount())
         .latePieceCount(usage.latePieceCount())
         .directKibibytes(usage.directKibibytes())
-        .isRetry(Fields.encodeBoolean(exchange.isRetry()));
+        .isRetry(Fields.encodeBoolean(exchange.isRetry()))
+        .capabilities(exchange.capabilities());
     Fields.encodeStamp(encoder.echo(), exchange.echo());
     encodeOffer(exchange.offer());
     encodeDemand(exchange.demand());
@@ -126,7 +128,15 @@ final class ExchangeFormat {
         Fields.decodeBoolean(decoder.isRetry()),
         connectivity,
         cacheRole == null ? null : Fields.decodeShardId(cacheRole.wakeShardId()),
-        cacheRole != null && Fields.decodeBoolean(cacheRole.isCopier()));
+        cacheRole != null && Fields.decodeBoolean(cacheRole.isCopier()),
+        hasField(ExchangeDecoder.capabilitiesEncodingOffset(), Integer.BYTES)
+            ? decoder.capabilities()
+            : Capabilities.NONE);
+  }
+
+  /** Returns whether the exchange's fixed fields include one that was added in version 1. */
+  private boolean hasField(int offset, int length) {
+    return headerDecoder.version() >= 1 && headerDecoder.blockLength() >= offset + length;
   }
 
   /** Returns the pass that follows the exchange that {@link #decodeExchange} has just read. */

@@ -90,7 +90,8 @@ final class MessageGenerator {
         random.nextBoolean(),
         isPresent() ? generateConnectivity() : null,
         generateShardId(),
-        random.nextBoolean());
+        random.nextBoolean(),
+        random.nextInt());
   }
 
   /** Returns a reply with no more assignments or extensions than {@code slotCount}. */

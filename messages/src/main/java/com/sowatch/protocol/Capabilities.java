@@ -1,0 +1,14 @@
+package com.sowatch.protocol;
+
+/**
+ * The bits of {@link Exchange#capabilities}. A tracker uses an optional feature only with a client
+ * that declares it, and ignores the bits that it does not know.
+ */
+public final class Capabilities {
+  public static final int NONE = 0;
+
+  /** The client answers a hint with an exchange, so it need not poll for better sources. */
+  public static final int HINTS = 1;
+
+  private Capabilities() {}
+}
