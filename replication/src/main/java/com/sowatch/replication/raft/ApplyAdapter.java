@@ -1,5 +1,6 @@
 package com.sowatch.replication.raft;
 
+import java.util.function.LongConsumer;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -31,6 +32,7 @@ final class ApplyAdapter extends StateMachineAdapter {
   private final StateMachine stateMachine;
   private final Snapshots snapshots;
   private final Quarantine quarantine;
+  private final LongConsumer leaderListener;
   private volatile @Nullable Leadership leadership;
   private volatile int leaderId = Replica.NO_LEADER;
   private volatile long leadershipEndNanos = System.nanoTime();
@@ -40,12 +42,14 @@ final class ApplyAdapter extends StateMachineAdapter {
   private long appliedTerm;
   private long expectedSequence;
 
+  /** {@code leaderListener} receives each term that this replica leads, and must not block. */
   ApplyAdapter(
       HostContext host,
       JraftNode node,
       StateMachine stateMachine,
       Snapshots snapshots,
-      Quarantine quarantine) {
+      Quarantine quarantine, LongConsumer leaderListener) {
+    this.leaderListener = leaderListener;
     this.host = host;
     this.node = node;
     this.stateMachine = stateMachine;
@@ -90,6 +94,7 @@ final class ApplyAdapter extends StateMachineAdapter {
       leaderId = host.settings().nodeId();
       LOGGER.info("Group {}: leading in term {}", node.getNode().getGroupId(), term);
       stateMachine.onLeaderStart(term);
+      leaderListener.accept(term);
     });
   }
 

@@ -26,6 +26,7 @@ final class GroupOperations {
   private final JraftNode jraftNode;
   private final NodeImpl node;
   private final MemberClient members;
+  private final ForkDetector forks;
   private final IntSupplier leaderId;
   private final Duration electionTimeout;
 
@@ -33,6 +34,7 @@ final class GroupOperations {
       int selfId,
       JraftNode jraftNode,
       MemberClient members,
+      ForkDetector forks,
       IntSupplier leaderId,
       Duration electionTimeout) {
     this.electionTimeout = electionTimeout;
@@ -40,15 +42,22 @@ final class GroupOperations {
     this.jraftNode = jraftNode;
     this.node = jraftNode.getNode();
     this.members = members;
+    this.forks = forks;
     this.leaderId = leaderId;
   }
 
   void changeMembers(Set<Integer> memberIds, Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long term = jraftNode.getTerm();
     checkLeader();
     Set<Integer> currentIds = Peers.toNodeIds(node.getCurrentConf().getPeers());
     MemberClient.Survey survey = members.queryStates(memberIds);
-    memberIds.stream().filter(id -> !currentIds.contains(id)).forEach(survey::requireState);
+    for (int nodeId : memberIds) {
+      if (!currentIds.contains(nodeId)) {
+        survey.requireState(nodeId);
+        forks.checkReplica(nodeId, term);
+      }
+    }
     if (survey.states().size() <= memberIds.size() / 2) {
       throw new ReplicationException(
           "members " + memberIds + " would have no quorum: " + survey.failures().values());

@@ -97,6 +97,11 @@ final class JraftNode {
     return JraftInternals.getLogManager(node).getLastLogId(false).copy();
   }
 
+  /** Returns 0 if neither the log nor the snapshot ends with or holds {@code index}. */
+  long getEntryTerm(long index) {
+    return JraftInternals.getLogManager(node).getTerm(index);
+  }
+
   long getFirstLogIndex() {
     return JraftInternals.getLogManager(node).getFirstLogIndex();
   }

@@ -1,5 +1,6 @@
 package com.sowatch.replication.raft;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.Message;
@@ -22,6 +23,8 @@ final class MemberClient {
   static final String SURVEY = "survey";
   static final String SHARE_INCARNATIONS = "share-incarnations";
   static final String END_INCARNATION = "end-incarnation";
+  static final String READ_DIGEST = "read-digest";
+  static final String DISCARD_REPLICA = "discard-replica";
   static final String FORCE_MEMBERS = "force-members";
   static final String PREPARE_TO_LEAD = "prepare-to-lead";
 
@@ -79,6 +82,18 @@ final class MemberClient {
 
     byte[] encode() {
       return startRequest(groupId, entries.remaining()).put(entries).array();
+    }
+  }
+
+  /** Encoded as the group id's length (1 byte), the group id and the index. */
+  record DigestRequest(String groupId, long maxIndex) {
+    static DigestRequest decode(byte[] bytes) {
+      ByteBuffer buffer = ByteBuffer.wrap(bytes);
+      return new DigestRequest(readGroupId(buffer), buffer.getLong());
+    }
+
+    byte[] encode() {
+      return startRequest(groupId, Long.BYTES).putLong(maxIndex).array();
     }
   }
 
@@ -147,6 +162,27 @@ final class MemberClient {
         // Release dc6fd203 has no such request, and must be able to vote during its upgrade.
         .filter(failure -> !failure.endsWith(Transport.NO_HANDLER_PREFIX + SHARE_INCARNATIONS))
         .toList();
+  }
+
+  /** Returns null if {@code nodeId} runs release dc6fd203, which has no such request. */
+  @Nullable LogDigest fetchDigest(int nodeId, long maxIndex) {
+    byte[] request = new DigestRequest(groupId, maxIndex).encode();
+    try {
+      return LogDigest.decode(
+          transport.sendRequest(nodeId, Lane.CONTROL, READ_DIGEST, request, QUERY_TIMEOUT).join());
+    } catch (CompletionException e) {
+      String failure = Transport.describeFailure(e);
+      if (failure.endsWith(Transport.NO_HANDLER_PREFIX + READ_DIGEST)) {
+        return null;
+      }
+      throw new ReplicationException(failure, e);
+    }
+  }
+
+  /** Does not wait for the outcome: the next check of that replica would repeat the request. */
+  void discardReplica(int nodeId, long incarnation) {
+    byte[] request = new IncarnationRequest(incarnation, groupId).encode();
+    var _ = transport.sendRequest(nodeId, Lane.CONTROL, DISCARD_REPLICA, request, QUERY_TIMEOUT);
   }
 
   private CompletableFuture<MemberState> queryState(int nodeId) {

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class RaftReplica implements Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
 
-  private static final int INCARNATION_RETRY_SECONDS = 2;
+  private static final int RETRY_SECONDS = 2;
 
   private final String groupId;
   private final HostContext host;
@@ -53,6 +53,7 @@ public final class RaftReplica implements Replica {
   private final Quarantine quarantine;
   private final Snapshots snapshots;
   private final ApplyAdapter applier;
+  private final ForkDetector forks;
   private final Recovery recovery;
   private final GroupOperations operations;
   private final AtomicBoolean isIncarnationWritePending = new AtomicBoolean();
@@ -91,9 +92,10 @@ public final class RaftReplica implements Replica {
     backoff = new ElectionBackoff(timeout, node::setVoteTimeout);
     quarantine = new Quarantine(node, host.workers());
     snapshots = new Snapshots(host, node, storage.getSnapshots(), quarantine);
-    applier = new ApplyAdapter(host, node, stateMachine, snapshots, quarantine);
+    forks = new ForkDetector(node, storage, members);
+    applier = new ApplyAdapter(host, node, stateMachine, snapshots, quarantine, this::checkFollowers);
     recovery = new Recovery(selfId, node, gate, members, this.initialMemberIds);
-    operations = new GroupOperations(selfId, node, members, applier::getLeaderId, timeout);
+    operations = new GroupOperations(selfId, node, members, forks, applier::getLeaderId, timeout);
     storage.setFailureHandler(failure -> {
       node.destroyCurrentReplicator();
       quarantine.enter("storage failure", failure);
@@ -271,7 +273,7 @@ public final class RaftReplica implements Replica {
       LOGGER.warn("Group {}: cannot store the superseded incarnations: {}", groupId, e.toString());
       if (!isIncarnationWritePending.getAndSet(true)) {
         CompletableFuture.delayedExecutor(
-                INCARNATION_RETRY_SECONDS, TimeUnit.SECONDS, host.workers())
+                RETRY_SECONDS, TimeUnit.SECONDS, host.workers())
             .execute(this::storeIncarnations);
       }
     }
@@ -281,6 +283,43 @@ public final class RaftReplica implements Replica {
     if (incarnation == members.getIncarnations().getOwnIncarnation()) {
       quarantine.enter(
           "superseded", new ReplicationException("another replica has run with this node id"));
+    }
+  }
+
+  ForkDetector getForkDetector() {
+    return forks;
+  }
+
+  void discardForkedData(long incarnation) {
+    if (incarnation != members.getIncarnations().getOwnIncarnation()) {
+      return; // The verdict is about an earlier start.
+    }
+    try {
+      storage.markForked();
+      quarantine.enter("the log is of another history than the leader's", null);
+    } catch (IOException e) {
+      quarantine.enter("cannot mark the log as forked", e);
+    }
+  }
+
+  /** A replica of another history can win an election before any leader has checked it. */
+  private void checkFollowers(long term) {
+    for (int nodeId : node.readVoterIds()) {
+      if (nodeId != host.settings().nodeId()) {
+        host.workers().execute(() -> checkFollower(nodeId, term));
+      }
+    }
+  }
+
+  private void checkFollower(int nodeId, long term) {
+    try {
+      forks.checkReplica(nodeId, term);
+    } catch (ReplicationException e) {
+      LOGGER.debug("Group {}: the check of node {} failed: {}", groupId, nodeId, e.getMessage());
+      if (!isStopped && getTerm() == term && getNode().isLeader(false) && node.readVoterIds().contains(nodeId)) {
+        CompletableFuture.delayedExecutor(RETRY_SECONDS, TimeUnit.SECONDS, host.workers())
+            .execute(() -> checkFollower(nodeId, term));
+      }
     }
   }
 

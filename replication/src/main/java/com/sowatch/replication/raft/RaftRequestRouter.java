@@ -51,6 +51,8 @@ public final class RaftRequestRouter {
     host.transport().registerHandler(MemberClient.SURVEY, router::handleSurvey);
     host.transport().registerHandler(MemberClient.SHARE_INCARNATIONS, router::handleShare);
     host.transport().registerHandler(MemberClient.END_INCARNATION, router::handleEndIncarnation);
+    host.transport().registerHandler(MemberClient.READ_DIGEST, router::handleReadDigest);
+    host.transport().registerHandler(MemberClient.DISCARD_REPLICA, router::handleDiscardReplica);
     host.transport().registerHandler(MemberClient.FORCE_MEMBERS, router::handleForceMembers);
     host.transport().registerHandler(MemberClient.PREPARE_TO_LEAD, router::handlePrepareToLead);
   }
@@ -169,6 +171,21 @@ public final class RaftRequestRouter {
     var request = MemberClient.IncarnationRequest.decode(bytes);
     findReplica(request.groupId(), senderId).endIncarnation(request.incarnation());
     return completedFuture(new byte[0]);
+  }
+
+  private CompletableFuture<byte[]> handleReadDigest(int senderId, byte[] bytes) {
+    var request = MemberClient.DigestRequest.decode(bytes);
+    ForkDetector forks = findReplica(request.groupId(), senderId).getForkDetector();
+    return runBlocking(() -> completedFuture(forks.readDigest(request.maxIndex()).encode()));
+  }
+
+  private CompletableFuture<byte[]> handleDiscardReplica(int senderId, byte[] bytes) {
+    var request = MemberClient.IncarnationRequest.decode(bytes);
+    RaftReplica replica = findReplica(request.groupId(), senderId);
+    return runBlocking(() -> {
+      replica.discardForkedData(request.incarnation());
+      return completedFuture(new byte[0]);
+    });
   }
 
   private CompletableFuture<byte[]> handleForceMembers(int senderId, byte[] bytes) {

@@ -1,5 +1,8 @@
 package com.sowatch.replication.storage;
 
+import com.alipay.sofa.jraft.entity.LogEntry;
+import java.nio.file.Files;
+import org.jspecify.annotations.Nullable;
 import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
@@ -20,13 +23,17 @@ import java.util.function.Predicate;
  * before JRaft sees them, because JRaft hangs or continues silently on several kinds of damage.
  */
 public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable {
+  private static final String FORK_MARKER_NAME = "forked";
+
+  private final Path directory;
   private final VoteFile voteFile;
   private final IncarnationFile incarnationFile;
   private final SegmentLog log;
   private final SnapshotStore snapshots;
 
   private ReplicaStorage(
-      VoteFile voteFile, IncarnationFile incarnationFile, SegmentLog log, SnapshotStore snapshots) {
+      Path directory, VoteFile voteFile, IncarnationFile incarnationFile, SegmentLog log, SnapshotStore snapshots) {
+    this.directory = directory;
     this.incarnationFile = incarnationFile;
     this.voteFile = voteFile;
     this.log = log;
@@ -35,12 +42,15 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
 
   static ReplicaStorage open(Path directory, long segmentBytes) throws IOException {
     DurableFiles.createDirectories(directory);
+    if (Files.exists(directory.resolve(FORK_MARKER_NAME))) {
+      throw new CorruptDataException(directory, "the log is of another history than the group's");
+    }
     VoteFile voteFile = VoteFile.open(directory.resolve("vote"));
     var incarnationFile = new IncarnationFile(directory.resolve("incarnations"));
     var snapshots = new SnapshotStore(directory.resolve("snapshot"));
     long snapshotIndex = snapshots.open();
     SegmentLog log = SegmentLog.open(directory.resolve("log"), segmentBytes, System::nanoTime);
-    var storage = new ReplicaStorage(voteFile, incarnationFile, log, snapshots);
+    var storage = new ReplicaStorage(directory, voteFile, incarnationFile, log, snapshots);
     if (log.getFirstLogIndex() > snapshotIndex + 1) {
       storage.close();
       throw new CorruptDataException(
@@ -74,6 +84,20 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
   /** Returns the replica's current term without taking a lock. */
   public long getTerm() {
     return voteFile.getTerm();
+  }
+
+  public long getLastLogIndex() {
+    return log.getLastLogIndex();
+  }
+
+  /** Returns null if the log's files do not hold {@code index}. */
+  public @Nullable LogEntry readLogEntry(long index) {
+    return log.getEntry(index);
+  }
+
+  /** Makes the next start set these files aside, like corrupt ones. */
+  public void markForked() throws IOException {
+    DurableFiles.writeAtomically(directory.resolve(FORK_MARKER_NAME), new byte[0]);
   }
 
   public IncarnationFile getIncarnationFile() {

@@ -1,5 +1,6 @@
 package com.sowatch.replication.storage;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -108,7 +109,11 @@ final class Segment {
     bodies.forEach(body -> addRecord(body.length));
   }
 
-  synchronized byte[] readBody(long index) throws IOException {
+  /** Returns null if {@code index} has just been truncated. */
+  synchronized byte @Nullable [] readBody(long index) throws IOException {
+    if (!containsIndex(index)) {
+      return null;
+    }
     int slot = Math.toIntExact(index - firstIndex);
     ByteBuffer content = ByteBuffer.allocate(offsets[slot + 1] - offsets[slot]);
     while (content.hasRemaining()) {

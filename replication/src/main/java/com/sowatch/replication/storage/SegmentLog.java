@@ -122,7 +122,8 @@ final class SegmentLog implements LogStorage {
       return null;
     }
     try {
-      return V2Decoder.INSTANCE.decode(segment.readBody(index));
+      byte[] body = segment.readBody(index);
+      return body == null ? null : V2Decoder.INSTANCE.decode(body);
     } catch (ClosedChannelException e) {
       return null; // Truncated or shut down during the read.
     } catch (IOException e) {

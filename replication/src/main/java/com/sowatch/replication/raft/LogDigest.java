@@ -1,0 +1,47 @@
+package com.sowatch.replication.raft;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a replica has in its log, in enough detail to tell two histories of one group apart.
+ *
+ * @param entries some consecutive entries, by index
+ */
+record LogDigest(
+    long incarnation,
+    long appliedIndex,
+    long appliedEntryTerm,
+    long lastEntryTerm,
+    Map<Long, Entry> entries) {
+  /** {@code checksum} covers the entry's data. */
+  record Entry(long term, long checksum) {}
+
+  static LogDigest decode(byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    var digest =
+        new LogDigest(
+            buffer.getLong(),
+            buffer.getLong(),
+            buffer.getLong(),
+            buffer.getLong(),
+            new TreeMap<>());
+    while (buffer.hasRemaining()) {
+      digest.entries.put(buffer.getLong(), new Entry(buffer.getLong(), buffer.getLong()));
+    }
+    return digest;
+  }
+
+  byte[] encode() {
+    ByteBuffer buffer =
+        ByteBuffer.allocate((4 + 3 * entries.size()) * Long.BYTES)
+            .putLong(incarnation)
+            .putLong(appliedIndex)
+            .putLong(appliedEntryTerm)
+            .putLong(lastEntryTerm);
+    entries.forEach(
+        (index, entry) -> buffer.putLong(index).putLong(entry.term).putLong(entry.checksum));
+    return buffer.array();
+  }
+}
