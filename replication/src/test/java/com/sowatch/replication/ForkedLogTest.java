@@ -44,12 +44,14 @@ class ForkedLogTest extends ClusterFixture {
     cluster.stopNodes(1, 2);
     cluster.startNodes(3, 1, 2);
 
-    cluster.waitUntil("all replicas have the same values", () -> {
-      restartQuarantinedNodes();
-      return IntStream.of(1, 2, 3)
-          .allMatch(id ->
-              cluster.getNode(id).state().getValues().equals(listValues(FIRST_LOST_VALUE, 40)));
-    });
+    cluster.waitUntil(
+        "all replicas have the same values",
+        () -> {
+          restartQuarantinedNodes();
+          return IntStream.of(1, 2, 3)
+              .allMatch(id ->
+                  cluster.getNode(id).state().getValues().equals(listValues(FIRST_LOST_VALUE, 40)));
+        });
   }
 
   @Test
@@ -104,12 +106,14 @@ class ForkedLogTest extends ClusterFixture {
   }
 
   private void commitValues(int firstValue, int count) {
-    cluster.waitUntil(count + " values are committed", () -> {
-      Node leader = cluster.waitForLeader();
-      long term = leader.state().getLeaderTerm();
-      return IntStream.range(leader.state().getValues().size(), count)
-          .allMatch(index -> TestCluster.proposeValue(leader, term, firstValue + index).join());
-    });
+    cluster.waitUntil(
+        count + " values are committed",
+        () -> {
+          Node leader = cluster.waitForLeader();
+          long term = leader.state().getLeaderTerm();
+          return IntStream.range(leader.state().getValues().size(), count)
+              .allMatch(index -> TestCluster.proposeValue(leader, term, firstValue + index).join());
+        });
   }
 
   /** Does what a tracker does every few seconds. */

@@ -153,12 +153,14 @@ final class TestCluster implements AutoCloseable {
 
   void backUpDisk(int nodeId) throws IOException {
     FileUtils.deleteDirectory(directory.resolve("copy-" + nodeId).toFile());
-    FileUtils.copyDirectory(getDataDirectory(nodeId).toFile(), directory.resolve("copy-" + nodeId).toFile());
+    FileUtils.copyDirectory(
+        getDataDirectory(nodeId).toFile(), directory.resolve("copy-" + nodeId).toFile());
   }
 
   void restoreDisk(int nodeId) throws IOException {
     eraseDisk(nodeId);
-    FileUtils.copyDirectory(directory.resolve("copy-" + nodeId).toFile(), getDataDirectory(nodeId).toFile());
+    FileUtils.copyDirectory(
+        directory.resolve("copy-" + nodeId).toFile(), getDataDirectory(nodeId).toFile());
   }
 
   List<Node> findLeaders() {

@@ -1,6 +1,5 @@
 package com.sowatch.replication.raft;
 
-import java.util.function.LongConsumer;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -19,6 +18,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +48,8 @@ final class ApplyAdapter extends StateMachineAdapter {
       JraftNode node,
       StateMachine stateMachine,
       Snapshots snapshots,
-      Quarantine quarantine, LongConsumer leaderListener) {
+      Quarantine quarantine,
+      LongConsumer leaderListener) {
     this.leaderListener = leaderListener;
     this.host = host;
     this.node = node;

@@ -1,6 +1,5 @@
 package com.sowatch.replication.raft;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.Message;
@@ -16,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that this module adds to Raft's, sent to the replicas of one group. Blocks. */
 final class MemberClient {

@@ -93,7 +93,8 @@ public final class RaftReplica implements Replica {
     quarantine = new Quarantine(node, host.workers());
     snapshots = new Snapshots(host, node, storage.getSnapshots(), quarantine);
     forks = new ForkDetector(node, storage, members);
-    applier = new ApplyAdapter(host, node, stateMachine, snapshots, quarantine, this::checkFollowers);
+    applier =
+        new ApplyAdapter(host, node, stateMachine, snapshots, quarantine, this::checkFollowers);
     recovery = new Recovery(selfId, node, gate, members, this.initialMemberIds);
     operations = new GroupOperations(selfId, node, members, forks, applier::getLeaderId, timeout);
     storage.setFailureHandler(failure -> {
@@ -272,8 +273,7 @@ public final class RaftReplica implements Replica {
     } catch (IOException e) {
       LOGGER.warn("Group {}: cannot store the superseded incarnations: {}", groupId, e.toString());
       if (!isIncarnationWritePending.getAndSet(true)) {
-        CompletableFuture.delayedExecutor(
-                RETRY_SECONDS, TimeUnit.SECONDS, host.workers())
+        CompletableFuture.delayedExecutor(RETRY_SECONDS, TimeUnit.SECONDS, host.workers())
             .execute(this::storeIncarnations);
       }
     }
@@ -316,7 +316,10 @@ public final class RaftReplica implements Replica {
       forks.checkReplica(nodeId, term);
     } catch (ReplicationException e) {
       LOGGER.debug("Group {}: the check of node {} failed: {}", groupId, nodeId, e.getMessage());
-      if (!isStopped && getTerm() == term && getNode().isLeader(false) && node.readVoterIds().contains(nodeId)) {
+      if (!isStopped
+          && getTerm() == term
+          && getNode().isLeader(false)
+          && node.readVoterIds().contains(nodeId)) {
         CompletableFuture.delayedExecutor(RETRY_SECONDS, TimeUnit.SECONDS, host.workers())
             .execute(() -> checkFollower(nodeId, term));
       }

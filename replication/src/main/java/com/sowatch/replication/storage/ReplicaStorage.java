@@ -1,9 +1,7 @@
 package com.sowatch.replication.storage;
 
-import com.alipay.sofa.jraft.entity.LogEntry;
-import java.nio.file.Files;
-import org.jspecify.annotations.Nullable;
 import com.alipay.sofa.jraft.JRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
@@ -13,10 +11,12 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one replica: {@code vote}, {@code log/} and {@code snapshot/}. All are verified
@@ -32,7 +32,11 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
   private final SnapshotStore snapshots;
 
   private ReplicaStorage(
-      Path directory, VoteFile voteFile, IncarnationFile incarnationFile, SegmentLog log, SnapshotStore snapshots) {
+      Path directory,
+      VoteFile voteFile,
+      IncarnationFile incarnationFile,
+      SegmentLog log,
+      SnapshotStore snapshots) {
     this.directory = directory;
     this.incarnationFile = incarnationFile;
     this.voteFile = voteFile;
