@@ -126,6 +126,8 @@ final class LoadHistory {
     description.put("dropped_exchanges_per_second_each_10s", dropSeries);
     description.put("terms", shards.stream().map(ReplicaGroup::getTerm).toList());
     description.put("splits", splitChanges);
+    long digest = nodes.stream().mapToLong(node -> node.digest.getValue()).sum();
+    description.put(ShardDigest.REPORT_KEY, "%016x".formatted(digest));
     return description;
   }
 }

@@ -41,6 +41,10 @@ final class TrackerNode {
   final int index;
   final TimerWheel wheel = new TimerWheel();
   final CapacityLimits limits;
+  final ShardDigest digest = new ShardDigest();
+
+  /** Gets the calls of the first term of shard 0. */
+  @Nullable ShardRecorder recorder;
 
   /** By shard, the exchanges that have reached the socket. */
   final long[] exchangeCounts;
@@ -143,6 +147,7 @@ final class TrackerNode {
   }
 
   void sendReply(long peerId, Reply reply, long nowMs) {
+    digest.addReply(reply);
     if (nowMs >= replyPartitionEndMs) {
       sendCopy(peerId, reply, datagrams.sampleDelayMs(nowMs), nowMs);
       sendCopy(peerId, reply, datagrams.sampleDuplicateDelayMs(nowMs), nowMs);
@@ -156,6 +161,7 @@ final class TrackerNode {
 
   /** Sends a datagram from {@code origin} to where the recipient's latest one came from. */
   void sendMessage(Sender recipient, TrackerMessage message, Endpoint origin, long nowMs) {
+    digest.addMessage(message);
     Endpoint target = recipient.getOrigin();
     int delayMs = datagrams.sampleDelayMs(nowMs);
     if (target != null && delayMs != DatagramModel.LOST && nowMs >= replyPartitionEndMs) {
