@@ -228,6 +228,7 @@ def check_round_trips():
             },
         ),
         ("expiry_notice", {}),
+        ("hint", {"shard_id": 1, "incarnation": -2, "sequence": 3}),
         ("probe", {"id": 1, "is_filter_test": True}),
         (
             "reflection",

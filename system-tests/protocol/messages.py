@@ -59,6 +59,7 @@ PATH_KINDS = ("TCP", "DIRECT", "RENDEZVOUS")
 PUNCH_PREFIX = b"\x02\x7f"
 SCHEMA_ID = 1
 SCHEMA_VERSION = 1
+HINTS_CAPABILITY = 1
 ZERO_STAMP = (0, 0, 0)
 NO_SHARD_ID = 0xFFFF
 TITLES_PER_SCOPE = 512
@@ -210,6 +211,7 @@ RENDEZVOUS_NOTICE = Block(
     ("issued_ms", "q"),
     ("viewer_endpoint", ENDPOINT),
 )
+HINT = Block(("shard_id", "H"), ("incarnation", "q"), ("sequence", "q"))
 
 
 def encode_exchange_groups(exchange: Message) -> bytes:
@@ -351,6 +353,7 @@ TEMPLATES = {
     "probe": Template(4, False, PROBE),
     "reflection": Template(5, True, REFLECTION),
     "rendezvous_notice": Template(6, True, RENDEZVOUS_NOTICE),
+    "hint": Template(9, True, HINT),
 }
 KINDS_BY_TEMPLATE_ID = {template.template_id: kind for kind, template in TEMPLATES.items()}
 

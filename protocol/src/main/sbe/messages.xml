@@ -296,4 +296,10 @@
       <field id="9" name="isAvailable" type="BooleanCode"/>
     </group>
   </sbe:message>
+
+  <sbe:message name="Hint" id="9" sinceVersion="1">
+    <field id="1" name="shardId" type="uint16"/>
+    <field id="2" name="incarnation" type="int64"/>
+    <field id="3" name="sequence" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -1,6 +1,6 @@
 package com.sowatch.core;
 
-import com.sowatch.protocol.RendezvousNotice;
+import com.sowatch.protocol.Notice;
 import java.util.List;
 
 /**
@@ -12,6 +12,6 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent") // The bytes are handed to the log without a copy.
 public record Batch(byte[] records, List<AddressedNotice> notices) {
-  /** A notice, and the sender of its source's latest exchange. */
-  public record AddressedNotice(Sender recipient, RendezvousNotice notice) {}
+  /** A notice, and the sender of its recipient's latest exchange. */
+  public record AddressedNotice(Sender recipient, Notice notice) {}
 }

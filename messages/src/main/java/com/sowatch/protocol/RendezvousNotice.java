@@ -8,4 +8,4 @@ package com.sowatch.protocol;
  */
 public record RendezvousNotice(
     long sourceIncarnation, long leaseId, long viewerId, long issuedMs, Endpoint viewerEndpoint)
-    implements TrackerMessage {}
+    implements Notice {}

@@ -1,5 +1,4 @@
 package com.sowatch.protocol;
 
 /** What a tracker sends to a client. */
-public sealed interface TrackerMessage
-    permits Reply, RendezvousNotice, Reflection, TitleStatePage {}
+public sealed interface TrackerMessage permits Reply, Notice, Reflection, TitleStatePage {}

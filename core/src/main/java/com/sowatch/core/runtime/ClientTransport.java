@@ -1,7 +1,7 @@
 package com.sowatch.core.runtime;
 
 import com.sowatch.core.Sender;
-import com.sowatch.protocol.RendezvousNotice;
+import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Reply;
 
 /** The socket of a {@link ShardRuntime}, and its codec. */
@@ -16,7 +16,7 @@ public interface ClientTransport<D extends ReceivedDatagram> {
    * Sends {@code notice} by the next {@link #flush}, to the recipient's origin and from the
    * endpoint that it asked. A NAT admits no other.
    */
-  default void sendNotice(Sender recipient, RendezvousNotice notice) {}
+  default void sendNotice(Sender recipient, Notice notice) {}
 
   default ReplyBuffer createReplyBuffer() {
     return ReplyBuffer.createUnencoded(this);

@@ -44,6 +44,8 @@ public enum Metric {
   PROBES,
   /** Rendezvous notices that passed their sources' routers. */
   NOTICES,
+  /** Hints that passed their viewers' routers. */
+  HINTS,
   PUNCHES,
   /** Viewers' exchanges that state a class other than that of their router, or none. */
   MISCLASSIFIED_EXCHANGES,
@@ -60,7 +62,7 @@ public enum Metric {
   /** The part of those that {@link RefusalAudit} counts. */
   REFUSALS_BESIDE_IDLE_SERVER,
   DEFERRED_LIST_REQUESTS,
-  /** Sent by servers, and by viewers that no event brought or restarted; with retransmissions. */
+  /** Exchanges and probes of servers, and of viewers that no event brought or restarted. */
   RESIDENT_EXCHANGES,
   /** Replies, notices and reflections that reached a running client. */
   TRACKER_MESSAGES,

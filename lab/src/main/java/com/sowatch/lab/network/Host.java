@@ -244,6 +244,9 @@ abstract sealed class Host extends Alarm implements TrackerTransport
 
   final void transmitProbe(Endpoint tracker, Probe probe) {
     long nowMs = group.getNowMs();
+    if (isResident) {
+      group.recorder.getMeasurements().add(Metric.RESIDENT_EXCHANGES, nowMs, 1);
+    }
     if (httpsFallback == null && nowMs >= trackerPartitionEndMs) {
       group.recorder.getMeasurements().add(Metric.PROBES, nowMs, 1);
       group.runtime.sendProbe(translateIdentity(tracker), tracker, probe, nowMs);

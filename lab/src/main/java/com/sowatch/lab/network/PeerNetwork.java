@@ -10,6 +10,7 @@ import com.sowatch.lab.workload.Routers;
 import com.sowatch.lab.workload.ViewerProfile.Behaviour;
 import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Hint;
 import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
@@ -137,7 +138,7 @@ final class PeerNetwork {
               notice.viewerId(),
               notice.issuedMs(),
               geography.getEndpoint(notice.viewerId()).withPort(notice.viewerEndpoint().port()));
-      case Reply _, TitleStatePage _ -> message;
+      case Reply _, Hint _, TitleStatePage _ -> message;
     };
   }
 

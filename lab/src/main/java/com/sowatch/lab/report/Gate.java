@@ -14,6 +14,7 @@ final class Gate {
   private static final double MAX_STALL_SHARE = 0.0001;
   private static final double MAX_REFUSED_SHARE = 0.001;
   private static final double MAX_SEND_RATE_RATIO = 1.5;
+  private static final double MAX_HINT_RATE = 0.02;
   private static final double MAX_SERVER_SHARE_RISE = 0.02;
 
   private final List<String> misses = new ArrayList<>();
@@ -51,7 +52,9 @@ final class Gate {
     if (!run.isOverload()) {
       checkShare(stability, "refused_share", MAX_REFUSED_SHARE);
     }
-    checkLimit(stability, "send_rate_ratio", MAX_SEND_RATE_RATIO, Figure::formatNumber);
+    checkLimit(
+        stability, "send_rate_ratio_beyond_allowance", MAX_SEND_RATE_RATIO, Figure::formatNumber);
+    checkLimit(stability, "hint_rate_worst_5s", MAX_HINT_RATE, Figure::formatNumber);
     checkShare(stability, "server_share_rise", MAX_SERVER_SHARE_RISE);
   }
 

@@ -5,6 +5,7 @@ import com.sowatch.lab.scenario.FaultPeriod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -18,6 +19,10 @@ final class Stability {
   private static final int RATE_WINDOW_SECONDS = 5;
   private static final int SHARE_WINDOW_SECONDS = 10;
   private static final int RECOVERY_SECONDS = 30;
+
+  // The datagrams a viewer and second that are allowed until the recovery from a fault is due.
+  private static final double FAULT_SEND_RATE = 0.20;
+  private static final double QUORUM_LOSS_SEND_RATE = 0.34;
 
   private final JsonNode series;
   private final List<FaultPeriod> faults;
@@ -45,16 +50,7 @@ final class Stability {
    *     of every other event on the server share counts against the faults
    */
   void putScores(ObjectNode parent, @Nullable JsonNode referenceSeries) {
-    long normalCount = sumSeries(series, Metric.RESIDENT_EXCHANGES, 0, normalSecondCount);
-    if (normalSecondCount >= RATE_WINDOW_SECONDS && normalCount > 0) {
-      double normalRate = (double) normalCount / normalSecondCount;
-      IntStream.rangeClosed(0, secondCount - RATE_WINDOW_SECONDS)
-          .mapToLong(
-              start -> sumSeries(series, Metric.RESIDENT_EXCHANGES, start, RATE_WINDOW_SECONDS))
-          .max()
-          .ifPresent(
-              count -> parent.put("send_rate_ratio", count / normalRate / RATE_WINDOW_SECONDS));
-    }
+    putSendRates(parent);
     if (referenceSeries != null || normalSecondCount >= SHARE_WINDOW_SECONDS) {
       double normalShare = computeServerShare(series, 0, normalSecondCount);
       IntStream.rangeClosed(0, secondCount - SHARE_WINDOW_SECONDS)
@@ -74,6 +70,67 @@ final class Stability {
       long refusedCount = sumSeconds(Metric.REFUSED_LIST_REQUESTS, this::hasQuorum);
       parent.put("refused_share", (double) refusedCount / requestCount);
     }
+  }
+
+  private void putSendRates(ObjectNode parent) {
+    putWorstWindow(
+        parent,
+        "hint_rate_worst_5s",
+        start ->
+            sumSeries(series, Metric.HINTS, start, RATE_WINDOW_SECONDS)
+                / (double) sumViewerSeconds(start, RATE_WINDOW_SECONDS));
+    long normalCount = sumSeries(series, Metric.RESIDENT_EXCHANGES, 0, normalSecondCount);
+    if (normalSecondCount < RATE_WINDOW_SECONDS || normalCount == 0) {
+      return;
+    }
+    double normalRate = (double) normalCount / normalSecondCount;
+    IntToDoubleFunction ratio = start -> computeSendRate(start) / normalRate;
+    putWorstWindow(parent, "send_rate_ratio", ratio);
+    putWorstWindow(parent, "send_rate_worst_5s", this::computeSendRatePerViewer);
+    putWorstWindow(
+        parent,
+        "send_rate_ratio_beyond_allowance",
+        start ->
+            computeSendRatePerViewer(start) <= findAllowance(start)
+                ? Double.NaN
+                : ratio.applyAsDouble(start));
+  }
+
+  /** Adds the highest finite value of {@code figure} over the windows' first seconds, if any. */
+  private void putWorstWindow(ObjectNode parent, String key, IntToDoubleFunction figure) {
+    IntStream.rangeClosed(0, secondCount - RATE_WINDOW_SECONDS)
+        .mapToDouble(figure)
+        .filter(Double::isFinite)
+        .max()
+        .ifPresent(value -> parent.put(key, value));
+  }
+
+  private double computeSendRate(int start) {
+    return (double) sumSeries(series, Metric.RESIDENT_EXCHANGES, start, RATE_WINDOW_SECONDS)
+        / RATE_WINDOW_SECONDS;
+  }
+
+  /** A crowd's exchanges do not count, so its viewers must not raise the divisor. */
+  private double computeSendRatePerViewer(int start) {
+    return computeSendRate(start)
+        / Math.min(
+            (double) sumViewerSeconds(0, normalSecondCount) / normalSecondCount,
+            (double) sumViewerSeconds(start, RATE_WINDOW_SECONDS) / RATE_WINDOW_SECONDS);
+  }
+
+  /** Returns what a viewer may send a second in the window, whatever its normal rate. */
+  private double findAllowance(int start) {
+    return faults.stream()
+        .filter(fault ->
+            fault.startSecond() < start + RATE_WINDOW_SECONDS
+                && start < fault.endSecond() + RECOVERY_SECONDS)
+        .mapToDouble(fault -> fault.hasQuorum() ? FAULT_SEND_RATE : QUORUM_LOSS_SEND_RATE)
+        .max()
+        .orElse(0);
+  }
+
+  private long sumViewerSeconds(int start, int length) {
+    return sumValues(series.path("viewers"), start, length);
   }
 
   /** Returns the figures that a run with faults lacks, because it has no normal level for them. */
@@ -117,7 +174,10 @@ final class Stability {
   }
 
   private static long sumSeries(JsonNode series, Metric metric, int start, int length) {
-    JsonNode values = series.path(metric.getKey());
+    return sumValues(series.path(metric.getKey()), start, length);
+  }
+
+  private static long sumValues(JsonNode values, int start, int length) {
     return IntStream.range(start, start + length)
         .mapToLong(second -> values.path(second).asLong(0))
         .sum();

@@ -8,7 +8,7 @@ import com.sowatch.core.runtime.RuntimeObserver;
 import com.sowatch.core.runtime.Scheduler;
 import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.lab.network.HostClock;
-import com.sowatch.protocol.RendezvousNotice;
+import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.source.net.UdpSocket;
 import java.util.ArrayDeque;
@@ -114,7 +114,7 @@ final class SimulatedThread implements Scheduler, ClientTransport<SimulatedThrea
   }
 
   @Override
-  public void sendNotice(Sender recipient, RendezvousNotice notice) {
+  public void sendNotice(Sender recipient, Notice notice) {
     chargeCpu(MESSAGE_COST);
     node.sendMessage(recipient, notice, TrackerNode.getEndpoint(node.index), getRunTimeMs());
   }

@@ -51,7 +51,45 @@ class StabilityTest {
 
     fillSeconds(Metric.RESIDENT_EXCHANGES, 23, 24, 200);
     assertThat(createReport(KILL).listNotes())
-        .containsExactly("send_rate_ratio is 1.6; the limit is 1.5");
+        .containsExactly("send_rate_ratio_beyond_allowance is 1.6; the limit is 1.5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          200 | {at: 20s, event: pause_tracker, tracker: 0, duration: 10s}
+          340 | {at: 20s, event: pause_tracker, tracker: all, duration: 10s}
+          """)
+  void faultAllowsAbsoluteSendRateUntilRecoveryIsDue(int allowedCount, String timeline)
+      throws IOException {
+    fillSeconds(Metric.VIEWER_DELTA, 0, 1, 1_000);
+    fillSeconds(Metric.RESIDENT_EXCHANGES, 20, 60, allowedCount);
+    assertThat(createReport(timeline).isGateMet()).isTrue();
+
+    fillSeconds(Metric.RESIDENT_EXCHANGES, 30, 31, allowedCount + 1);
+    assertThat(createReport(timeline).isGateMet()).isFalse();
+
+    // A crowd's viewers do not raise the allowance.
+    fillSeconds(Metric.VIEWER_DELTA, 21, 22, 1_000);
+    assertThat(createReport(timeline).isGateMet()).isFalse();
+
+    fillSeconds(Metric.RESIDENT_EXCHANGES, 20, 65, allowedCount);
+    assertThat(createReport(timeline).isGateMet()).isFalse();
+  }
+
+  @Test
+  void hintBurstMissesGate() throws IOException {
+    fillSeconds(Metric.VIEWER_DELTA, 0, 1, 1_000);
+    fillSeconds(Metric.HINTS, 0, 150, 19);
+    assertThat(createReport(KILL).isGateMet()).isTrue();
+
+    fillSeconds(Metric.HINTS, 30, 31, 50);
+    assertThat(createReport(KILL).listNotes())
+        .singleElement()
+        .asString()
+        .startsWith("hint_rate_worst_5s is 0.025");
   }
 
   @ParameterizedTest

@@ -2,9 +2,9 @@ package com.sowatch.protocol.wire;
 
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reflection;
-import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.TitleStatePage;
@@ -90,7 +90,7 @@ public final class TrackerCodec {
   }
 
   /** Returns the datagram, in a buffer that the next sealing overwrites. */
-  public ByteBuffer sealNotice(long peerId, SessionKey key, RendezvousNotice notice) {
+  public ByteBuffer sealNotice(long peerId, SessionKey key, Notice notice) {
     cipher.startHeader(Datagrams.TO_CLIENT).putLong(peerId);
     int length = traversalFormat.encodeNotice(notice, cipher.startPlaintext());
     return cipher.sealDatagram(key, length, 0);

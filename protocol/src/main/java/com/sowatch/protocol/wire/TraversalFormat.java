@@ -1,9 +1,13 @@
 package com.sowatch.protocol.wire;
 
+import com.sowatch.protocol.Hint;
+import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.TrackerMessage;
+import com.sowatch.protocol.sbe.HintDecoder;
+import com.sowatch.protocol.sbe.HintEncoder;
 import com.sowatch.protocol.sbe.MessageHeaderDecoder;
 import com.sowatch.protocol.sbe.MessageHeaderEncoder;
 import com.sowatch.protocol.sbe.ProbeDecoder;
@@ -17,8 +21,8 @@ import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts between the messages of NAT traversal and their SBE form. Encoders return the number of
- * bytes written, and decoders null for another template. Not thread-safe.
+ * Converts between probes, reflections and notices, and their SBE form. Encoders return the number
+ * of bytes written, and decoders null for another template. Not thread-safe.
  */
 final class TraversalFormat {
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
@@ -51,7 +55,22 @@ final class TraversalFormat {
     return encoder.limit();
   }
 
-  int encodeNotice(RendezvousNotice notice, MutableDirectBuffer buffer) {
+  int encodeNotice(Notice notice, MutableDirectBuffer buffer) {
+    return notice instanceof Hint hint
+        ? encodeHint(hint, buffer)
+        : encodeRendezvousNotice((RendezvousNotice) notice, buffer);
+  }
+
+  private int encodeHint(Hint hint, MutableDirectBuffer buffer) {
+    return new HintEncoder()
+        .wrapAndApplyHeader(buffer, 0, headerEncoder)
+        .shardId(hint.shardId())
+        .incarnation(hint.incarnation())
+        .sequence(hint.sequence())
+        .limit();
+  }
+
+  private int encodeRendezvousNotice(RendezvousNotice notice, MutableDirectBuffer buffer) {
     var encoder =
         new RendezvousNoticeEncoder()
             .wrapAndApplyHeader(buffer, 0, headerEncoder)
@@ -63,13 +82,19 @@ final class TraversalFormat {
     return encoder.limit();
   }
 
-  /** Decodes a reflection or a rendezvous notice. */
+  /** Decodes a reflection or a notice. */
   @Nullable TrackerMessage decodeMessage(DirectBuffer buffer) {
     return switch (Fields.readTemplateId(headerDecoder, buffer)) {
       case ReflectionDecoder.TEMPLATE_ID -> decodeReflection(buffer);
       case RendezvousNoticeDecoder.TEMPLATE_ID -> decodeNotice(buffer);
+      case HintDecoder.TEMPLATE_ID -> decodeHint(buffer);
       default -> null;
     };
+  }
+
+  private Hint decodeHint(DirectBuffer buffer) {
+    var decoder = new HintDecoder().wrapAndApplyHeader(buffer, 0, headerDecoder);
+    return new Hint(decoder.shardId(), decoder.incarnation(), decoder.sequence());
   }
 
   private Reflection decodeReflection(DirectBuffer buffer) {

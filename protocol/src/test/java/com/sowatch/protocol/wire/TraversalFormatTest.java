@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Hint;
 import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reachability;
@@ -52,6 +53,11 @@ class TraversalFormatTest {
                 source.sessionKey(), tracker.sealNotice(1, viewer.sessionKey(), notice)))
         .isInstanceOf(RejectedException.class);
 
+    var hint = new Hint(4_095, -9, 77);
+    assertThat(
+            client.openMessage(
+                source.sessionKey(), tracker.sealNotice(1, source.sessionKey(), hint)))
+        .isEqualTo(hint);
     ByteBuffer datagram = tracker.sealNotice(1, source.sessionKey(), notice);
     for (int i = 0; i < datagram.limit(); i++) {
       datagram.put(i, (byte) ~datagram.get(i));

@@ -4,9 +4,9 @@ import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.runtime.ReceivedDatagram;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.Refusal;
-import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.auth.Credential;
@@ -59,7 +59,7 @@ final class CodecThread {
 
   record ReplyMessage(DatagramSender recipient, Reply reply) implements Message {}
 
-  record NoticeMessage(DatagramSender recipient, RendezvousNotice notice) implements Message {}
+  record NoticeMessage(DatagramSender recipient, Notice notice) implements Message {}
 
   private static final int MAX_RESPONSE_COUNT = 128;
 
@@ -93,7 +93,7 @@ final class CodecThread {
       for (Message message : messages) {
         switch (message) {
           case ReplyMessage(DatagramSender recipient, Reply reply) -> sealReply(recipient, reply);
-          case NoticeMessage(DatagramSender recipient, RendezvousNotice notice) ->
+          case NoticeMessage(DatagramSender recipient, Notice notice) ->
               addResponse(
                   codec.sealNotice(recipient.getPeerId(), recipient.getSessionKey(), notice),
                   recipient.getOrigin(),

@@ -8,7 +8,7 @@ import com.sowatch.core.runtime.ShardLeader;
 import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.RendezvousNotice;
+import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.wire.AuthorizedExchange;
@@ -191,7 +191,7 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
   }
 
   @Override
-  public void sendNotice(Sender recipient, RendezvousNotice notice) {
+  public void sendNotice(Sender recipient, Notice notice) {
     if (recipient instanceof DatagramSender sender) {
       node.metrics.noticeCount.increment();
       messages.add(new CodecThread.NoticeMessage(sender, notice));
