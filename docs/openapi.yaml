@@ -983,6 +983,7 @@ components:
         signature: {type: string}
         write_ids: {type: array, items: {type: string}, description: 'The latest 16 writes to the title, oldest first.'}
         is_served: {type: boolean, description: Whether a server has had this successor of a replaced title. Omitted if false.}
+        keeps_file: {type: boolean, description: 'Whether an import has deleted or replaced the title, so that servers only rename its file. Omitted if false.}
     CataloguePosition:
       type: object
       properties:
@@ -1002,7 +1003,7 @@ components:
         is_snapshot: {type: boolean, description: 'On the first page, whether the pages have the whole catalogue.'}
         is_current: {type: boolean, description: False if this tracker is cut off from the control leader.}
         is_diverged: {type: boolean}
-        resolution_id: {type: string, description: 'Changes with each import, discard and restore.'}
+        resolution_id: {type: string, description: 'Changes with each import, discard, restore and restart of all trackers.'}
         withdrawn_entries: {type: array, items: {$ref: '#/components/schemas/CatalogueEntry'}, description: The titles outside the catalogue whose names it has withdrawn or deleted.}
         key_id: {type: integer}
         cluster_id: {type: string}

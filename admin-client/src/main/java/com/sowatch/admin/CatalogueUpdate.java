@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     null or not in the trackers' history
  * @param isCurrent false if the tracker is cut off from the control leader
  * @param isDiverged whether followers have reported records that await the operator's decision
- * @param resolutionId changes with each import, discard and restore, after which followers report
- *     again
+ * @param resolutionId changes with each import, discard, restore and cold start, after which
+ *     followers report again
  * @param withdrawnEntries the titles outside the catalogue whose names it has withdrawn or deleted
  * @param keyId the key that signed the records
  * @param clusterId the configured {@code cluster_id}

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 
@@ -15,6 +14,8 @@ import java.util.Objects;
  * @param writeIds the title's latest writes, oldest first; empty if only releases up to dc6fd203
  *     have written it
  * @param isServed whether a server has had this successor of a replaced title. Not signed
+ * @param keepsFile whether an import, and no command, has deleted or replaced the title. Servers
+ *     then rename its file instead of deleting it. Not signed
  */
 @JsonIgnoreProperties("history") // In the files of release dc6fd203's followers.
 public record SignedTitleRecord(
@@ -22,7 +23,9 @@ public record SignedTitleRecord(
     String signature,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> writeIds,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean isServed) {
+        boolean isServed,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean keepsFile) {
   /** The most records or registrations in one request, whose body is limited to 1 MiB. */
   public static final int MAX_BATCH_SIZE = 500;
 
@@ -36,20 +39,22 @@ public record SignedTitleRecord(
   }
 
   public SignedTitleRecord(TitleRecord record, String signature, List<String> writeIds) {
-    this(record, signature, writeIds, false);
+    this(record, signature, writeIds, false, false);
   }
 
   public SignedTitleRecord withServed(boolean newIsServed) {
-    return new SignedTitleRecord(record, signature, writeIds, newIsServed);
+    return new SignedTitleRecord(record, signature, writeIds, newIsServed, keepsFile);
   }
 
-  /** Returns whether a holder of {@code other} loses no write by taking this record instead. */
+  public SignedTitleRecord withKeepsFile(boolean newKeepsFile) {
+    return new SignedTitleRecord(record, signature, writeIds, isServed, newKeepsFile);
+  }
+
+  /**
+   * Returns whether a holder of {@code other} provably loses no write by taking this record
+   * instead. Only trackers can prove that of a record that is older than {@code writeIds}.
+   */
   public boolean includes(SignedTitleRecord other) {
-    // Only the versions order two records if the write ids do not reach back to the older one.
-    boolean isBeyondWriteIds =
-        other.writeIds.isEmpty()
-            || (writeIds.size() >= MAX_WRITE_ID_COUNT
-                && Collections.disjoint(writeIds, other.writeIds));
     // An expiry does not end the withdrawal of a name, which the successor must inherit.
     boolean endsTitle =
         record.state() == TitleRecord.State.DELETED
@@ -57,7 +62,9 @@ public record SignedTitleRecord(
     return record.entry().equals(other.record.entry())
         && (endsTitle
             || record.equals(other.record)
-            || (isBeyondWriteIds ? !other.record.isNewerThan(record) : descendsFrom(other)));
+            || (other.writeIds.isEmpty()
+                ? !other.record.isNewerThan(record)
+                : descendsFrom(other)));
   }
 
   /** Returns whether this record's history provably has the latest write of {@code other}. */

@@ -48,6 +48,7 @@ public final class MockTracker implements AutoCloseable {
 
   public final Set<TitleRecord> resolvedRecords = ConcurrentHashMap.newKeySet();
   public final Set<CatalogueEntry> withdrawnEntries = ConcurrentHashMap.newKeySet();
+  public final Set<Integer> keptFileIds = ConcurrentHashMap.newKeySet();
   public final List<CataloguePoll> polls = new CopyOnWriteArrayList<>();
   public final List<CatalogueEntry> confirmedEntries = new CopyOnWriteArrayList<>();
   public final List<Integer> unreportedIds = new CopyOnWriteArrayList<>();
@@ -154,7 +155,8 @@ public final class MockTracker implements AutoCloseable {
 
   /** A signature is the id of its key. */
   private SignedTitleRecord signRecord(TitleRecord record) {
-    return new SignedTitleRecord(record, "" + keyId, writeIds.getOrDefault(record, List.of()));
+    return new SignedTitleRecord(record, "" + keyId, writeIds.getOrDefault(record, List.of()))
+        .withKeepsFile(keptFileIds.contains(record.getId()));
   }
 
   private synchronized void sendUpdate(HttpCall call) throws IOException {

@@ -158,7 +158,8 @@ public final class Tracker implements AutoCloseable {
                 "catalogue", CatalogueMaintenance.STEP_INTERVAL, maintenance::runStep))
         .start();
     new CatalogueRoutes(plane, keys::getKeyRing, maintenance).addRoutes(http);
-    var followers = new FollowerRoutes(config.clusterId(), plane.getStore(), keys::getKeyRing);
+    var followers =
+        new FollowerRoutes(config.clusterId(), plane.getStore(), keys::getKeyRing, maintenance);
     followers.addRoutes(http);
     addPart(new RepeatingTask("followers", FollowerRegistry.SAVE_INTERVAL, followers::savePolls))
         .start();

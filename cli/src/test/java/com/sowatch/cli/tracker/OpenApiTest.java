@@ -131,7 +131,7 @@ class OpenApiTest {
                   + " partition, a replacement or two families")
           .allMatch(member ->
               member.matches(
-                      "Location.served_id|SignedTitleRecord.is_served|RangeExtension.*|Reply.pace_ms|Reply.is_catalogue_stale|Directory.dual_stack_endpoints")
+                      "Location.served_id|SignedTitleRecord.(is_served|keeps_file)|RangeExtension.*|Reply.pace_ms|Reply.is_catalogue_stale|Directory.dual_stack_endpoints")
                   || member.matches(
                       "Acknowledgement.idle_cells|Reply.cache_advice|CacheAdvice.*|RetentionValue.*"));
       softly

@@ -68,6 +68,12 @@ public final class CatalogueCopy {
     return signed == null ? null : signed.record();
   }
 
+  /** See {@link SignedTitleRecord#keepsFile}. */
+  boolean keepsFile(int titleId) {
+    SignedTitleRecord signed = followedById.get(titleId);
+    return signed != null && signed.keepsFile();
+  }
+
   public List<SignedTitleRecord> getDivergedRecords() {
     return divergedRecords;
   }

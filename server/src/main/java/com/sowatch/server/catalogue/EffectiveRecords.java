@@ -174,7 +174,7 @@ public final class EffectiveRecords {
             .orElse(null);
     if (same == null) {
       lostEntries.add(entry);
-    } else if (!own.includes(same)) {
+    } else if (!isLaterRecord(own, same)) {
       // The trackers' later write of the title outranks its lost replacement.
       record = new TitleRecord(entry, record.state(), 0, record.version());
     }
@@ -191,6 +191,14 @@ public final class EffectiveRecords {
       records.put(entry, record.withState(State.WITHDRAWN));
       divergedEntries.add(entry);
     }
+  }
+
+  /** Decides only what plays until an import, so versions may order distant records. */
+  private static boolean isLaterRecord(SignedTitleRecord own, SignedTitleRecord other) {
+    return own.includes(other)
+        || (own.writeIds().size() == SignedTitleRecord.MAX_WRITE_ID_COUNT
+            && Collections.disjoint(own.writeIds(), other.writeIds())
+            && !other.record().isNewerThan(own.record()));
   }
 
   private static String normalizeName(SignedTitleRecord signed) {

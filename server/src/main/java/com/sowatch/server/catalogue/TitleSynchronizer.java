@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a server's content directory in line with the catalogue: it deletes the files of deleted
  * titles, and copies the selected titles that it lacks from other servers. While the catalogue has
- * diverged, it only adds files.
+ * diverged, it only adds files, and an imported deletion only renames one.
  */
 public final class TitleSynchronizer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TitleSynchronizer.class);
@@ -78,7 +78,7 @@ public final class TitleSynchronizer implements AutoCloseable {
       IntPredicate isScanned) {}
 
   /** A completed deletion. It is repeated for a file that appears or changes. */
-  private record Deletion(CatalogueEntry entry, @Nullable FileVersion file) {}
+  private record Deletion(CatalogueEntry entry, @Nullable FileVersion file, boolean keepsFile) {}
 
   private record Confirmation(Deletion deletion, BooleanSupplier isComplete) {}
 
@@ -151,7 +151,7 @@ public final class TitleSynchronizer implements AutoCloseable {
     }
     CatalogueEntry entry = record.entry();
     if (record.state() == TitleRecord.State.DELETED) {
-      var deletion = new Deletion(entry, file);
+      var deletion = new Deletion(entry, file, catalogue.getCopy().keepsFile(titleId));
       if (!deletion.equals(deletions.get(titleId))
           && !catalogue.isDiverged()
           && isConfirmed(deletion, record)) {
@@ -239,7 +239,9 @@ public final class TitleSynchronizer implements AutoCloseable {
       if (backoff != null && backoff.durationMs > 2 * MIN_BACKOFF_MS) {
         copier.quarantineUnreadableFile(entry); // The first read errors may be transient.
       }
-      if (copier.deleteTitle(entry)) {
+      if (deletion.keepsFile) {
+        copier.createRenamer().discardFile(entry, false);
+      } else if (copier.deleteTitle(entry)) {
         LOGGER.info("Deleted the file of title {}", titleId);
       }
       deletions.put(titleId, deletion);

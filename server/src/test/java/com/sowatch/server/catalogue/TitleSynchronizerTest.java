@@ -171,6 +171,20 @@ class TitleSynchronizerTest {
   }
 
   @Test
+  void importedDeletionOnlyRenamesTheFile() throws Exception {
+    Path file = writeFile(0, "film");
+    addTitle(0, "film");
+    tracker.keptFileIds.add(0);
+    tracker.changeTitle(0, TitleRecord.State.DELETED, 0);
+
+    startSynchronizer(startFollower(), _ -> false);
+
+    await().atMost(MockTracker.TIMEOUT).until(() -> Files.notExists(file));
+    String prefix = createManifest("film").getDigest().substring(0, 8);
+    assertThat(directory.resolve("0.title." + prefix + ".discarded")).exists();
+  }
+
+  @Test
   void anotherClustersFileKeepsItsId() throws Exception {
     Path file = writeFile(0, "film");
     addTitle(0, "film");

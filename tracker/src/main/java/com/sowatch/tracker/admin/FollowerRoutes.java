@@ -17,6 +17,7 @@ import com.sowatch.http.HttpService;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.Divergence;
 import com.sowatch.tracker.control.LostVersions;
@@ -49,11 +50,17 @@ public final class FollowerRoutes {
   private final String clusterId;
   private final ControlStore store;
   private final Supplier<KeyRing> keyRing;
+  private final CatalogueMaintenance maintenance;
   private final Catalogue catalogue;
   private final Divergence divergence;
   private final FollowerRegistry registry;
 
-  public FollowerRoutes(String clusterId, ControlStore store, Supplier<KeyRing> keyRing) {
+  public FollowerRoutes(
+      String clusterId,
+      ControlStore store,
+      Supplier<KeyRing> keyRing,
+      CatalogueMaintenance maintenance) {
+    this.maintenance = maintenance;
     this.clusterId = clusterId;
     this.store = store;
     this.keyRing = keyRing;
@@ -127,8 +134,11 @@ public final class FollowerRoutes {
         "POST",
         path,
         store,
-        (call, guard) ->
-            divergence.resolveTitles(guard, call.readJson(DivergenceSelection.class), isImport));
+        (call, guard) -> {
+          maintenance.checkStart();
+          return divergence.resolveTitles(
+              guard, call.readJson(DivergenceSelection.class), isImport);
+        });
   }
 
   private CatalogueUpdate answerPoll(HttpCall call) throws IOException, InterruptedException {

@@ -229,7 +229,12 @@ public final class Catalogue {
     StoredRecord last = page.isLast() ? null : page.records().getLast();
     return new CatalogueUpdate(
         page.records().stream()
-            .map(record -> record.signRecord(signer).withServed(isServed(record.getId())))
+            .map(record ->
+                record
+                    .signRecord(signer)
+                    .withServed(isServed(record.getId()))
+                    .withKeepsFile(
+                        store.getValue(CatalogueEdit.KEPT_FILE_PREFIX + record.getId()) != null))
             .toList(),
         page.head(),
         isSnapshot,

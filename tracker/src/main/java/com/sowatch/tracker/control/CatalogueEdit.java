@@ -35,6 +35,16 @@ final class CatalogueEdit {
   /** By id, the retention of a replaced title in seconds. */
   static final String RETENTION_PREFIX = "titles/retention/";
 
+  /** By id, marks a title that an import has deleted or replaced. Servers keep its file. */
+  static final String KEPT_FILE_PREFIX = "titles/kept-file/";
+
+  /**
+   * By write id, marks every write of this history, since a record has only its latest ones. An
+   * imported write is marked when it leaves its record, and for that title alone: the import may
+   * have left out the other titles of its transaction.
+   */
+  private static final String WRITE_PREFIX = "titles/write/";
+
   static final String NEXT_ID_KEY = "titles/count";
 
   /** The control table's epoch in which the latest id was assigned; -1 if a follower had it. */
@@ -46,6 +56,7 @@ final class CatalogueEdit {
 
   private final ControlStore.Draft draft;
   private final CatalogueIndex index;
+  private final ControlTable table;
   private final long epoch;
   private final Instant now;
   private final CataloguePosition position;
@@ -57,6 +68,7 @@ final class CatalogueEdit {
     this.now = now;
     this.draft = draft;
     this.index = index;
+    this.table = table;
     draft.getValue(Transaction.EPOCH_KEY); // The transaction commits only in this epoch.
     epoch = ControlTable.getEpoch(table.getRevision());
     String head = draft.getValue(CatalogueIndex.HEAD_KEY);
@@ -110,6 +122,14 @@ final class CatalogueEdit {
   @Nullable StoredRecord findRecord(int titleId) {
     StoredRecord touched = touchedRecords.get(titleId);
     return touched != null ? touched : index.findStoredRecord(titleId);
+  }
+
+  /** Returns whether a holder of {@code other} loses no write by taking {@code own} instead. */
+  boolean includesRecord(StoredRecord own, SignedTitleRecord other) {
+    return own.toUnsigned().includes(other)
+        || (own.record().entry().equals(other.record().entry())
+            && !other.writeIds().isEmpty()
+            && hasEarlierWrite(own.getId(), other.writeIds().getLast()));
   }
 
   @Nullable TitleRecord findCurrentRecord(String name) {
@@ -176,6 +196,9 @@ final class CatalogueEdit {
       if (record.state() == state ? record.equals(records.getLast()) : isLive) {
         changeState(record, state);
       }
+      if (isLive && state == TitleRecord.State.DELETED) {
+        removeValue(KEPT_FILE_PREFIX + record.getId());
+      }
     }
   }
 
@@ -198,6 +221,11 @@ final class CatalogueEdit {
     if (previous == null) {
       writeValue(NAME_PREFIX + titleId, name);
     }
+    if (previous != null) {
+      previous.writeIds().stream()
+          .filter(writeId -> !writeIds.contains(writeId) && !hasEarlierWrite(titleId, writeId))
+          .forEach(writeId -> draft.putGuardValue(formatImportedKey(titleId, writeId), ""));
+    }
     if (previous == null || !previous.record().equals(record)) {
       writeValue(CatalogueIndex.RECORD_PREFIX + titleId, Json.toText(record));
     }
@@ -207,6 +235,12 @@ final class CatalogueEdit {
         Json.toText(new CatalogueIndex.Writes(writeIds, position.sequence())));
     touchedRecords.put(titleId, new StoredRecord(record, writeIds, position.sequence()));
     moveHead();
+  }
+
+  /** Returns whether a follower has reported {@code record} since the latest cold start. */
+  boolean isConfirmed(DivergedRecord record) {
+    return table.getEntry(record.formatKey()).revision()
+        > table.getEntry(ColdStartDetector.START_KEY).revision();
   }
 
   void putDivergedRecord(DivergedRecord record) {
@@ -247,6 +281,21 @@ final class CatalogueEdit {
     draft.putValue(key, value);
   }
 
+  private void removeValue(String key) {
+    if (readValue(key) != null) {
+      writeValue(key, null);
+    }
+  }
+
+  private boolean hasEarlierWrite(int titleId, String writeId) {
+    return table.getEntry(WRITE_PREFIX + writeId).value() != null
+        || table.getEntry(formatImportedKey(titleId, writeId)).value() != null;
+  }
+
+  private static String formatImportedKey(int titleId, String writeId) {
+    return WRITE_PREFIX + writeId + "/" + titleId;
+  }
+
   private void writeRecord(TitleRecord record) {
     putRecord(record, appendWriteId(findRecord(record.getId())));
   }
@@ -255,6 +304,7 @@ final class CatalogueEdit {
     List<String> writeIds = new ArrayList<>(previous == null ? List.of() : previous.writeIds());
     writeIds.remove(position.writeId());
     writeIds.add(position.writeId());
+    draft.putGuardValue(WRITE_PREFIX + position.writeId(), "");
     return writeIds.subList(
         Math.max(0, writeIds.size() - SignedTitleRecord.MAX_WRITE_ID_COUNT), writeIds.size());
   }

@@ -232,7 +232,11 @@ final class CatalogueIndex {
         records.size() < maxRecordCount,
         Json.MAPPER.readValue(headText, CataloguePosition.class),
         !divergence.listPendingRecords().isEmpty(),
-        ControlTable.getEpoch(revision) + "-" + historyValues.getOrDefault(RESOLUTION_ID_KEY, ""),
+        "%d-%d-%s"
+            .formatted(
+                ControlTable.getEpoch(revision),
+                table.getEntry(ColdStartDetector.START_KEY).revision(),
+                historyValues.getOrDefault(RESOLUTION_ID_KEY, "")),
         getStoppedTitles().withdrawnEntries());
   }
 

@@ -33,12 +33,17 @@ public final class CatalogueMaintenance {
    * epoch.
    */
   public void awaitReports() throws InterruptedException {
+    checkStart();
+    TimeUnit.NANOSECONDS.sleep(hold.getRemainingNs(System.nanoTime()));
+  }
+
+  /** Returns once the catalogue shows whether all trackers have restarted. */
+  public void checkStart() throws InterruptedException {
     if (!store.isFollowingLeader()) {
       store.readLatestRevision();
     }
     observeEpoch();
     store.getColdStartDetector().checkStart(store);
-    TimeUnit.NANOSECONDS.sleep(hold.getRemainingNs(System.nanoTime()));
   }
 
   private void observeEpoch() {

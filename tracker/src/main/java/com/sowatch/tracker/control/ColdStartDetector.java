@@ -8,9 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Records in the catalogue that all trackers have been down at once. Their disks may then be old
- * copies, which lack assigned title ids. Thread-safe.
+ * copies, which lack assigned title ids, withdrawals or the discard of a report. Thread-safe.
  */
 final class ColdStartDetector {
+  /** The Unix time in ms of the latest cold start. */
+  static final String START_KEY = "titles/start";
+
   private static final NodeRpc.Method<Boolean, Boolean> IS_CHECKED =
       new NodeRpc.Method<>(
           "catalogue.isStartChecked", Boolean.class, Boolean.class, Duration.ofSeconds(2));
@@ -30,6 +33,7 @@ final class ColdStartDetector {
         && isColdStart(ControlBackup.parseLayout(store.getCopy()))) {
       store.runTransaction(draft -> {
         draft.putValue(TitleIdGaps.COLD_START_KEY, "");
+        draft.putValue(START_KEY, Long.toString(System.currentTimeMillis()));
         return true;
       });
     }

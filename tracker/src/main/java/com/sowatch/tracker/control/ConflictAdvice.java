@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What the operator reads about diverged records. */
 final class ConflictAdvice {
+  static final String UNCONFIRMED_NOTE =
+      "; no follower has reported it since all trackers restarted, so it may have been discarded,"
+          + " and only `import --follower ID` adopts it";
+
   private ConflictAdvice() {}
 
   /** {@code own} is the trackers' record of the same title. */

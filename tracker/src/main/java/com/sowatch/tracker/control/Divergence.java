@@ -117,10 +117,12 @@ public final class Divergence {
     }
   }
 
-  /** Returns what an import would do, by name. */
+  /** Returns what an import would do, by name, and then the records that it would skip. */
   public List<DivergedTitle> listTitles() throws InterruptedException {
     return catalogue.runEdit(edit ->
-        groupByName(_ -> true).stream()
+        Stream.concat(
+                groupByName(edit::isConfirmed).stream(),
+                groupByName(each -> !edit.isConfirmed(each)).stream())
             .map(records -> createPlan(edit, records).describeTitle(true))
             .toList());
   }
@@ -151,7 +153,7 @@ public final class Divergence {
     List<DivergedTitle> titles = new ArrayList<>();
     int recordCount = 0;
     for (List<DivergedRecord> records :
-        groupByName(each -> isSelected(each, selection, isImport))) {
+        groupByName(each -> isSelected(edit, each, selection, isImport))) {
       for (DivergedRecord record : records) {
         // A late request must not decide about a later report.
         guard.checkData(draft, "the divergence", draft.getEntry(record.formatKey()).revision());
@@ -200,14 +202,18 @@ public final class Divergence {
         .orElse(null);
   }
 
-  /** A discard for one follower spares what another has reported too. */
+  /**
+   * A discard for one follower spares what another has reported too. An import for all skips an
+   * unconfirmed record, since the disks may have been rolled back to before its discard.
+   */
   private static boolean isSelected(
-      DivergedRecord record, DivergenceSelection selection, boolean isImport) {
+      CatalogueEdit edit, DivergedRecord record, DivergenceSelection selection, boolean isImport) {
     String followerId = selection.followerId();
     return (selection.names().isEmpty()
             || selection.names().contains(TitleNames.normalizeName(record.getName())))
         && (followerId == null
-            || (record.followerIds().contains(followerId)
+            ? !isImport || edit.isConfirmed(record)
+            : (record.followerIds().contains(followerId)
                 && (isImport || record.followerIds().size() == 1)));
   }
 
@@ -239,7 +245,7 @@ public final class Divergence {
     DivergedRecord updated =
         Objects.requireNonNullElse(stored, reported)
             .withReport(report.followerId(), reported.signed().isServed());
-    if (!updated.equals(stored)) {
+    if (!updated.equals(stored) || !edit.isConfirmed(updated)) {
       edit.putDivergedRecord(updated);
       if (updated.isAuthentic()) {
         edit.reserveLostIds(updated.signed().record().getId());
@@ -254,7 +260,7 @@ public final class Divergence {
     return edit.listSuccession(record.entry().name()).stream()
         .anyMatch(own ->
             (own.getId() == record.getId() || !signed.writeIds().isEmpty())
-                ? own.toUnsigned().includes(signed)
+                ? edit.includesRecord(own, signed)
                 : (edit.readValue(RENUMBERED_PREFIX + own.getId()) != null
                     && record.hasEqualContent(own.record())
                     && !record.isNewerThan(own.record())));

@@ -37,7 +37,7 @@ final class ImportPlan {
     this.name = name;
     for (DivergedRecord record : pending) {
       StoredRecord own = findOwnRecord(record.signed().record());
-      if ((own == null || !own.toUnsigned().includes(record.signed()))
+      if ((own == null || !edit.includesRecord(own, record.signed()))
           && latest.stream().noneMatch(other -> other.covers(record))) {
         latest.removeIf(record::covers);
         latest.add(record);
@@ -50,6 +50,7 @@ final class ImportPlan {
   /** Describes the records, and with {@code isImport} what an import leaves to the operator. */
   DivergedTitle describeTitle(boolean isImport) {
     boolean hasConflict = isImport && conflict != null;
+    boolean isConfirmed = pending.stream().anyMatch(edit::isConfirmed);
     TitleRecord current = edit.findCurrentRecord(name);
     boolean staysWithdrawn = withdrawsName() || (current != null && !current.isAvailable());
     List<TitleRecord> records = latest.stream().map(each -> each.signed().record()).toList();
@@ -59,7 +60,8 @@ final class ImportPlan {
         records.stream()
             .map(record -> {
               StoredRecord own = findOwnRecord(record);
-              return ConflictAdvice.describeChange(record, own == null ? null : own.record());
+              return ConflictAdvice.describeChange(record, own == null ? null : own.record())
+                  + (isConfirmed ? "" : ConflictAdvice.UNCONFIRMED_NOTE);
             })
             .toList(),
         hasConflict
@@ -126,6 +128,10 @@ final class ImportPlan {
       record = record.withVersion(own.record().version() + 1);
     }
     edit.putRecord(record, signed.writeIds());
+    // The report may be a drill's, whose discard the trackers have lost.
+    if (!record.isCurrent()) {
+      edit.writeValue(CatalogueEdit.KEPT_FILE_PREFIX + record.getId(), "");
+    }
   }
 
   private @Nullable String findConflict() {

@@ -12,7 +12,6 @@ import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -135,21 +134,14 @@ class DivergenceModelTest {
     }
   }
 
-  /**
-   * A lost write is moot if it changed nothing, if the trackers have deleted its title, or if they
-   * have set its state later and written it too often to tell which came first.
-   */
+  /** A lost write is moot if it changed nothing, or if the trackers have deleted its title. */
   private boolean isMoot(SignedTitleRecord lost) {
     StoredRecord stored = node.store.getCatalogueIndex().findStoredRecord(lost.record().getId());
     if (stored == null || !stored.record().entry().equals(lost.record().entry())) {
       return false;
     }
     TitleRecord record = stored.record();
-    return record.state() == DELETED
-        || record.withVersion(0).equals(lost.record().withVersion(0))
-        || (stored.writeIds().size() == SignedTitleRecord.MAX_WRITE_ID_COUNT
-            && Collections.disjoint(stored.writeIds(), lost.writeIds())
-            && record.version() > lost.record().version());
+    return record.state() == DELETED || record.withVersion(0).equals(lost.record().withVersion(0));
   }
 
   private void resolveTitles(boolean isImport) throws InterruptedException {

@@ -12,42 +12,17 @@ import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.DivergenceSelection;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
-import com.sowatch.protocol.auth.DocumentSigner;
-import com.sowatch.protocol.auth.KeyRing;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that the trackers have lost and followers report, and the operator's decisions. */
-class DivergenceTest {
+class DivergenceTest extends DivergenceFixture {
   private static final String WITHDRAWAL_NOTE = "the name is then withdrawn";
-
-  @TempDir Path directory;
-  private final DocumentSigner signer = new DocumentSigner(KeyRing.generate(), "catalogue");
-  private final ModelFollower server = new ModelFollower("server-1", signer);
-  private final ModelFollower other = new ModelFollower("server-2", signer);
-  private MockControlGroup group;
-  private MockControlGroup.Node node;
-
-  @BeforeEach
-  void startGroup() throws IOException {
-    group = new MockControlGroup(directory);
-    node = group.addNode();
-  }
-
-  @AfterEach
-  void stopGroup() throws IOException {
-    group.close();
-  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -568,19 +543,5 @@ class DivergenceTest {
     importAll();
     (isDecisionFirst ? other : server).pollNode(node);
     return importAll();
-  }
-
-  /** Lets {@code follower} poll, and then takes the trackers back to {@code table}. */
-  private void loseWrites(ModelFollower follower, ControlTable.Page table, boolean isRestore)
-      throws Exception {
-    follower.pollNode(node);
-    group.close();
-    group = new MockControlGroup(directory, table, isRestore);
-    node = group.addNode();
-    node.store.confirmCopy();
-  }
-
-  private List<DivergedTitle> importAll() throws InterruptedException {
-    return node.resolveTitles(DivergenceSelection.ALL, true);
   }
 }

@@ -1,0 +1,111 @@
+package com.sowatch.tracker.control;
+
+import static com.sowatch.admin.TitleRecord.State.AVAILABLE;
+import static com.sowatch.admin.TitleRecord.State.DELETED;
+import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.admin.DivergedTitle;
+import com.sowatch.admin.DivergenceReport;
+import com.sowatch.admin.DivergenceSelection;
+import com.sowatch.admin.SignedTitleRecord;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reports that come long after a loss, or from before another, or from a drill. */
+class LateReportTest extends DivergenceFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withdrawalIsReportedOnlyIfItIsLostHoweverManyWritesFollow(boolean isLost) throws Exception {
+    node.publishTitle("film", 1);
+    ControlTable.Page backup = group.table.readAll();
+    node.changeState("film", WITHDRAWN);
+    ControlTable.Page newerBackup = group.table.readAll();
+    node.publishTitle("series", 2);
+    loseWrites(server, isLost ? backup : newerBackup, true);
+    fillWriteIds("film");
+
+    server.pollNode(node);
+
+    assertThat(node.divergence.getSummary().names().contains("film")).isEqualTo(isLost);
+    importAll();
+    assertThat(node.readStates("film")).containsExactly(isLost ? WITHDRAWN : AVAILABLE);
+  }
+
+  @Test
+  void importedWriteCountsOnlyForItsOwnTitleHoweverManyWritesFollow() throws Exception {
+    node.publishTitle("film", 1);
+    node.publishTitle("series", 2);
+    ControlTable.Page backup = group.table.readAll();
+    node.catalogue.runEdit(edit -> {
+      edit.changeState("film", WITHDRAWN);
+      edit.changeState("series", WITHDRAWN);
+      return true;
+    });
+    loseWrites(server, backup, true);
+    var report = new DivergenceReport(other.id, List.of(server.records.get(0)));
+    node.divergence.recordReport(report, signer);
+    importAll();
+    fillWriteIds("film");
+    fillWriteIds("series");
+
+    server.pollNode(node);
+
+    assertThat(node.divergence.getSummary().names()).containsExactly("series");
+  }
+
+  @Test
+  void importSkipsAReportFromBeforeAColdStartUnlessItIsRepeatedOrSelected() throws Exception {
+    node.publishTitle("film", 1);
+    ControlTable.Page backup = group.table.readAll();
+    node.changeState("film", DELETED);
+    loseWrites(other, backup, true);
+    node.publishTitle("series", 2);
+    loseWrites(server, backup, true);
+    String resolutionId = server.pollNode(node).resolutionId();
+    other.pollNode(node);
+    group.writeValue(ColdStartDetector.START_KEY, "0");
+
+    assertThat(server.pollNode(node).resolutionId()).isNotEqualTo(resolutionId);
+    assertThat(importAll()).extracting(DivergedTitle::name).containsExactly("series");
+    assertThat(node.readStates("film")).containsExactly(AVAILABLE);
+    assertThat(node.divergence.listTitles().getFirst().changes().getFirst())
+        .contains("import --follower");
+    node.resolveTitles(new DivergenceSelection(Set.of(), other.id), true);
+    assertThat(node.readStates("film")).containsExactly(DELETED);
+  }
+
+  @Test
+  void importedDeletionsAndReplacementsKeepTheirFiles() throws Exception {
+    List<String> names = List.of("deleted", "expired", "deleted later");
+    for (String name : names) {
+      node.publishTitle(name, 1);
+    }
+    ControlTable.Page backup = group.table.readAll();
+    node.changeState("deleted", DELETED);
+    node.publishTitle("expired", 2);
+    node.publishTitle("deleted later", 2);
+    loseWrites(other, backup, true);
+    other.pollNode(node);
+
+    importAll();
+    node.changeState("deleted later", DELETED);
+    node.catalogue.deleteRecords(node.catalogue.listAllReplacedRecords());
+
+    assertThat(server.pollNode(node).records())
+        .filteredOn(SignedTitleRecord::keepsFile)
+        .allMatch(each -> each.record().state() == DELETED)
+        .extracting(each -> each.record().getId())
+        .containsExactlyInAnyOrder(0, 1);
+  }
+
+  /** Displaces every write id of the title, and leaves it available at a later version. */
+  private void fillWriteIds(String name) throws InterruptedException {
+    for (int count = 0; count < SignedTitleRecord.MAX_WRITE_ID_COUNT; count++) {
+      node.changeState(name, AVAILABLE);
+    }
+  }
+}
