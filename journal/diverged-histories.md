@@ -26,9 +26,19 @@ Followers returned their records, and trackers merged the two by wall clocks, re
 ## No false divergence
 
 A tracker says that it lacks a position only after the control group has confirmed its copy; otherwise it answers 503. A report is judged again, inside a transaction.
-Records of earlier releases have no write ids, and are compared by version. So is a record that is more than 16 writes behind. A version never lets an import end a withdrawal.
-This is the one place where clocks still order two histories, and the model found it in 1 of 1,000 seeds: a lost write is not reported if the trackers have written its title 16 times since, and set its state at a later time.
-Reporting those would raise a false alarm for every follower that returns after 16 runs of `publish --each` and one withdrawal. I added that case to the oracle.
+Records of earlier releases have no write ids, and are compared by version. A version never lets an import end a withdrawal.
+
+At first a record that was more than 16 writes behind was compared by version too. The model found the loss in 1 of 1,000 seeds: a lost write was not reported if the trackers had written its title 16 times since, and set its state at a later time.
+Now a follower reports every record that it cannot prove included, and the trackers decide from a key for each write id of their history. An imported id counts only for its own title, since an import can leave out the rest of its transaction.
+
+| Option | Result |
+|---|---|
+| Report such a record as diverged | A false alarm, which blocks writes, for each follower that returns after 4,096 transactions with 16 to one title |
+| All write ids in each record | Exact, but a nightly `publish --each` of 40,000 titles would add 15 million ids a year to every follower |
+| A version vector by tracker process | It grows with restarts, and is wrong if a running tracker's table is ever replaced |
+| A key for each transaction, on trackers only | Chosen. It is never removed, but one key covers a batch of 500 titles |
+
+One inexact case remains, and it errs towards a report. After the import of a lost title with over 16 writes, a follower that has only an earlier one of them raises a conflict.
 
 ## What a report may do
 

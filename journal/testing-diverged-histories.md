@@ -16,7 +16,7 @@ The scripts are in [system-tests/divergence](../system-tests/divergence). Most u
 | file-withdrawal | Loss | `catalogue import FILE` dropped such a withdrawal | Fixed |
 | second-restore | Loss | So did a restore of a newer backup, and `status` exited with 0 | Fixed |
 | foreign-file | Loss | `catalogue import FILE` took the deletions of another `cluster_id` | Fixed |
-| revived-report | Loss | A restore brought back a drill's discarded report, and the next import deleted a title file | Fixed for a restore; open for a rollback of the disks |
+| revived-report | Loss | A restore brought back a drill's discarded report, and the next import deleted a title file | Fixed |
 | merged-forks | Loss | After two losses, one history's deletion and another's replacement were imported as one history | The import now has a conflict. Followers refuse the title until the decision, and the random test passes |
 | reported-withdrawal | Wrong answer | Followers that were added after the restore played a title whose lost withdrawal the trackers had on report | They still do, since a drill's report looks the same. `status` now names them |
 | unknown-file | Wrong answer | A server with a lost title's file but not its record confirmed the withdrawal, and kept delivering | Fixed |

@@ -24,7 +24,7 @@ record DivergedRecord(
   private static final int MAX_FOLLOWER_COUNT = 8;
 
   static DivergedRecord fromReport(SignedTitleRecord signed, boolean isAuthentic) {
-    return new DivergedRecord(signed, isAuthentic, List.of(), true);
+    return new DivergedRecord(signed.withKeepsFile(false), isAuthentic, List.of(), true);
   }
 
   String formatKey() {

@@ -122,8 +122,9 @@ class DivergenceModelTest {
     assertThat(node.catalogue.listRecords()).as("nothing merges unasked").isEqualTo(records);
     for (SignedTitleRecord own : ownRecords) {
       if (follower.divergedRecords.contains(own)) {
-        assertThat(listPendingRecords()).contains(own);
-        assertThat(knownRecords.contains(toKey(own)) && !pending.contains(own))
+        SignedTitleRecord reported = own.withKeepsFile(false);
+        assertThat(listPendingRecords()).contains(reported);
+        assertThat(knownRecords.contains(toKey(own)) && !pending.contains(reported))
             .as("false divergence: %s", own)
             .isFalse();
       } else if (!knownRecords.contains(toKey(own))) {
@@ -159,6 +160,11 @@ class DivergenceModelTest {
       assertThat(record.entry()).isEqualTo(old.record().entry());
       if (record.state() != old.record().state() && record.state() != WITHDRAWN) {
         assertThat(isImport && hasSuccessor(old, pending)).as("overwritten: %s", old).isTrue();
+      }
+      if (!record.isCurrent() && old.record().isCurrent()) {
+        assertThat(node.store.getValue(CatalogueEdit.KEPT_FILE_PREFIX + record.getId()))
+            .as("file destroyed: %s", old)
+            .isNotNull();
       }
     }
     List<SignedTitleRecord> all = new ArrayList<>(before);
