@@ -3,6 +3,7 @@ package com.sowatch.core.runtime;
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.admission.TrackerCapacity;
 import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Endpoint;
@@ -38,7 +39,7 @@ public final class NodeContext {
   public volatile @Nullable RoutingTable routing;
 
   final int batchIntervalMs;
-  final NodeAdmission admission;
+  final TrackerCapacity capacity;
   private final LeaderHints hints;
   private final Queue<WakeRequest> wakeRequests = new LinkedBlockingQueue<>(MAX_WAKE_COUNT);
 
@@ -46,7 +47,7 @@ public final class NodeContext {
   public NodeContext(int batchIntervalMs, LeaderHints hints, long nowMs) {
     this.batchIntervalMs = batchIntervalMs;
     this.hints = hints;
-    admission = new NodeAdmission(nowMs);
+    capacity = new TrackerCapacity(nowMs);
   }
 
   /**
@@ -54,7 +55,7 @@ public final class NodeContext {
    * thread would slow clients below that limit.
    */
   public void limitAdmission(double exchangesPerSecond) {
-    admission.setFixedLimit(exchangesPerSecond);
+    capacity.setFixedLimit(exchangesPerSecond);
   }
 
   /** Returns NOT_LEADER or NO_QUORUM, with the shard's route if this tracker knows one. */

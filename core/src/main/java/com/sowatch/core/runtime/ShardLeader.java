@@ -4,6 +4,8 @@ import com.sowatch.core.Batch;
 import com.sowatch.core.Sender;
 import com.sowatch.core.Shard;
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.admission.Admission;
+import com.sowatch.core.admission.AdmissionController.Standing;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Hashing;
@@ -103,7 +105,7 @@ public final class ShardLeader {
   }
 
   /** Returns whether so much is uncommitted that new exchanges must be refused. */
-  boolean isBacklogged(long nowMs) {
+  private boolean isBacklogged(long nowMs) {
     PendingBatch oldest = pendingBatches.peek();
     return oldest != null
         && (nowMs - oldest.proposedMs() >= MAX_COMMIT_DELAY_MS
@@ -181,9 +183,13 @@ public final class ShardLeader {
     }
   }
 
-  /** See {@link Shard#isRegistration}. */
-  boolean isRegistration(Sender sender, Exchange exchange, long nowMs) {
-    return shard.isRegistration(sender, exchange, nowMs);
+  Standing getStanding(Sender sender, Exchange exchange, long nowMs) {
+    if (isBacklogged(nowMs)) {
+      return Standing.BACKLOGGED;
+    }
+    return shard.isRegistration(sender, exchange, nowMs)
+        ? Standing.REGISTRATION
+        : Standing.ORDINARY;
   }
 
   /** See {@link Shard#redirectJoin}. */

@@ -5,6 +5,8 @@ import com.sowatch.core.Batch;
 import com.sowatch.core.Sender;
 import com.sowatch.core.Shard;
 import com.sowatch.core.ShardObserver;
+import com.sowatch.core.admission.AdmissionController;
+import com.sowatch.core.admission.LoadMeter;
 import com.sowatch.core.member.ClockReading;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Exchange;
@@ -47,10 +49,9 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   final Scheduler scheduler;
   final RuntimeObserver observer;
   final ClientTransport<D> transport;
-  private final RandomGenerator random;
   private final int readPauseMs;
   private final LoadMeter meter;
-  private final OverloadController overload;
+  private final AdmissionController admission;
   private final DatagramQueue<D> received;
   private final HeldExchanges held = new HeldExchanges();
   private final Map<Integer, ShardLeader> leaders = new ConcurrentHashMap<>();
@@ -80,11 +81,10 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     this.scheduler = scheduler;
     this.transport = transport;
     this.observer = observer;
-    this.random = random;
     readPauseMs = Math.clamp(maxReadPauseMs, 1, node.batchIntervalMs);
     lastCycleMs = scheduler.readMs();
     meter = new LoadMeter(observer::onBusy, lastCycleMs);
-    overload = new OverloadController(meter, node.admission, lastCycleMs);
+    admission = new AdmissionController(meter, node.capacity, random, lastCycleMs);
     received =
         new DatagramQueue<>(
             this::prefetchMembers, this::handleDatagram, observer::onDatagramDiscarded);
@@ -171,9 +171,9 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     return lateShardIds;
   }
 
-  /** May be called from any thread. It is current only while the thread leads a shard. */
-  public Admission getAdmission() {
-    return overload.getAdmission();
+  /** May be called from any thread. Its limits are current only while the thread leads a shard. */
+  public AdmissionController getAdmissionController() {
+    return admission;
   }
 
   /** Queues a datagram of the current read. */
@@ -201,7 +201,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
 
   /** Handles an authenticated exchange, during {@link ClientTransport#openDatagram}. */
   public void handleExchange(Sender sender, Exchange exchange) {
-    overload.recordExchange();
+    admission.recordExchange();
     if (!isAwaitingLeader(exchange.shardId())
         || !held.tryHold(sender, exchange, scheduler.readMs())) {
       answerExchange(sender, exchange);
@@ -209,12 +209,6 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
       isReleaseScheduled = true;
       scheduler.scheduleTask(this::releaseHeldExchanges, RELEASE_INTERVAL_MS);
     }
-  }
-
-  /** Returns OVERLOADED with a jittered retry time. */
-  public static Reply refuseAsOverloaded(Exchange exchange, RandomGenerator random) {
-    return Reply.refuse(
-        exchange, OverloadController.createRefusal(exchange.purpose(), random), null);
   }
 
   /** Replies go first, so that a viewer opens its router before its source punches. */
@@ -326,20 +320,17 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
       return node.refuseAsNonLeader(exchange);
     }
     leader.countExchange(sender, exchange);
-    overload.recordLoss(sender.getPeerId(), sender.getRole(), exchange, nowMs);
+    admission.recordLoss(sender.getPeerId(), sender.getRole(), exchange, nowMs);
     // Every join of a split title comes to its home shard first. A redirect costs as much as a
     // refusal and adds no member, so it is not shed.
     Reply redirect = leader.redirectJoin(sender, exchange);
     if (redirect != null) {
       return redirect;
     }
-    int paceMs = overload.getPaceMs(sender);
+    int paceMs = admission.getPaceMs(sender);
     Refusal overloaded =
-        leader.isBacklogged(nowMs)
-            ? OverloadController.createRefusal(exchange.purpose(), random)
-            : leader.isRegistration(sender, exchange, nowMs)
-                ? overload.findRegistrationRefusal(random, nowMs)
-                : overload.findRefusal(exchange.purpose(), random);
+        admission.findRefusal(
+            exchange.purpose(), leader.getStanding(sender, exchange, nowMs), nowMs);
     Reply refusal =
         overloaded == null
             ? leader.handleExchange(sender, exchange, paceMs, nowMs)
@@ -380,9 +371,9 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
 
   private void runCycle(long nowMs) {
     lastCycleMs = nowMs;
-    overload.updateAdmission(nowMs);
+    admission.updateAdmission(nowMs);
     for (ShardLeader leader : leaders.values()) {
-      leader.runCycle(overload.getAdmission(), nowMs);
+      leader.runCycle(admission.getAdmission(), nowMs);
     }
   }
 
@@ -396,7 +387,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     }
     datagramRate = 1_000.0 * datagramCount / (nowMs - loadPublishedMs);
     meter.recordIdleTime(nowMs);
-    load = new ThreadLoad(overload.getUtilization(), Map.copyOf(rates));
+    load = new ThreadLoad(admission.getUtilization(), Map.copyOf(rates));
     lateShardIds =
         leaders.values().stream()
             .filter(leader -> leader.hasLateCommits(nowMs))

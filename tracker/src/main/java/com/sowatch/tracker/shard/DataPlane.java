@@ -214,7 +214,13 @@ public final class DataPlane implements AutoCloseable {
   public Map<Integer, Double> getJoinRates() {
     return getLedShardIds().stream()
         .map(shardId ->
-            Map.entry(shardId, getThread(shardId).runtime.getAdmission().joinsPerSecond()))
+            Map.entry(
+                shardId,
+                getThread(shardId)
+                    .runtime
+                    .getAdmissionController()
+                    .getAdmission()
+                    .joinsPerSecond()))
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.core.Sender;
+import com.sowatch.core.admission.AdmissionController;
 import com.sowatch.core.runtime.ClientTransport;
 import com.sowatch.core.runtime.Scheduler;
 import com.sowatch.core.runtime.ShardFunction;
@@ -9,6 +10,7 @@ import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Notice;
+import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.wire.AuthorizedExchange;
@@ -137,10 +139,11 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
     Exchange exchange = request.getExchange();
     FutureSender sender = new FutureSender(request.getCredential(), origin, future);
     node.metrics.exchanges.incrementCount(exchange.purpose());
-    if (!callPermits.tryAcquire()) {
-      Reply refusal = ShardRuntime.refuseAsOverloaded(exchange, ThreadLocalRandom.current());
+    AdmissionController admission = runtime.getAdmissionController();
+    Refusal overloaded = admission.enqueueCall(exchange.purpose(), ThreadLocalRandom.current());
+    if (overloaded != null) {
       // The catalogue has not been consulted.
-      sendReply(sender, refusal.withStaleCatalogue());
+      sendReply(sender, Reply.refuse(exchange, overloaded, null).withStaleCatalogue());
       return;
     }
     codecThread.submitGrantCheck(
@@ -148,11 +151,11 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
         sender,
         () ->
             execute(() -> {
-              callPermits.release();
+              admission.dequeueCall();
               runtime.submitExchange(sender, exchange);
             }),
         refusal -> {
-          callPermits.release();
+          admission.dequeueCall();
           sender.completeReply(refusal);
         });
   }

@@ -1,4 +1,4 @@
-package com.sowatch.core.runtime;
+package com.sowatch.core.admission;
 
 /** Counts the exchanges of one thread since its last cycle. */
 final class TrafficSample {

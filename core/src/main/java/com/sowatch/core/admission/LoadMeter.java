@@ -1,4 +1,4 @@
-package com.sowatch.core.runtime;
+package com.sowatch.core.admission;
 
 import java.util.function.IntConsumer;
 
@@ -8,7 +8,7 @@ import java.util.function.IntConsumer;
  * <p>The thread is busy while it has work, which includes waiting for a processor. The backlog is
  * the time since no datagram was waiting.
  */
-final class LoadMeter {
+public final class LoadMeter {
   private static final double TIME_CONSTANT_MS = 1_000;
 
   /** A longer step is a pause of the process, which says nothing about the load. */
@@ -26,13 +26,13 @@ final class LoadMeter {
   private long backlogMs;
   private int backlogHandledCount;
 
-  LoadMeter(IntConsumer busyListener, long nowMs) {
+  public LoadMeter(IntConsumer busyListener, long nowMs) {
     this.busyListener = busyListener;
     recordedMs = nowMs;
   }
 
   /** Counts the time up to {@code endMs} as idle, unless datagrams were waiting. */
-  void recordIdleTime(long endMs) {
+  public void recordIdleTime(long endMs) {
     if (!hasBacklog && endMs > recordedMs) {
       updateAverages(0, endMs - recordedMs);
       recordedMs = endMs;
@@ -40,7 +40,7 @@ final class LoadMeter {
   }
 
   /** Counts the time up to {@code endMs} as busy. */
-  void recordBusyTime(long endMs) {
+  public void recordBusyTime(long endMs) {
     if (endMs > recordedMs) {
       int stepMs = (int) Math.min(endMs - recordedMs, MAX_STEP_MS);
       updateAverages(1, stepMs);
@@ -51,20 +51,20 @@ final class LoadMeter {
   }
 
   /** Notes that one more datagram waits. */
-  void recordReceipt(long nowMs) {
+  public void recordReceipt(long nowMs) {
     recordIdleTime(nowMs);
     hasBacklog = true;
     receivedCount++;
   }
 
   /** Notes that a request has been handled, valid or not. */
-  void recordHandling() {
+  public void recordHandling() {
     handledCount++;
     backlogHandledCount += hasBacklog ? 1 : 0;
   }
 
   /** Notes that no datagram waits any longer. */
-  void endBacklog() {
+  public void endBacklog() {
     hasBacklog = false;
     backlogMs = 0;
     backlogHandledCount = 0;
@@ -74,12 +74,12 @@ final class LoadMeter {
     return utilization;
   }
 
-  long getBacklogMs() {
+  public long getBacklogMs() {
     return backlogMs;
   }
 
   /** Returns the busy time for each request, which may be 0. */
-  double getRequestCostMs() {
+  public double getRequestCostMs() {
     // The averages would take seconds to show that the thread has suddenly become slow.
     if (backlogMs > MAX_STEP_MS && backlogMs < 3 * TIME_CONSTANT_MS) {
       return (double) backlogMs / Math.max(MIN_REQUEST_COUNT, backlogHandledCount);

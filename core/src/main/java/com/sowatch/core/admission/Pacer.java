@@ -1,4 +1,4 @@
-package com.sowatch.core.runtime;
+package com.sowatch.core.admission;
 
 import com.sowatch.core.member.HeartbeatScheduler;
 import com.sowatch.protocol.Timing;

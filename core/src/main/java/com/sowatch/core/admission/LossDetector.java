@@ -1,4 +1,4 @@
-package com.sowatch.core.runtime;
+package com.sowatch.core.admission;
 
 /**
  * Detects that the share of retries has risen above its usual level, with Page's cumulative sum.

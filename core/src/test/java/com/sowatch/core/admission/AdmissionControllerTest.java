@@ -1,7 +1,8 @@
-package com.sowatch.core.runtime;
+package com.sowatch.core.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.core.admission.AdmissionController.Standing;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
@@ -15,10 +16,11 @@ import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** 200 repairs a second arrive, each marked as a retry. */
-class OverloadControllerTest {
+class AdmissionControllerTest {
   private final LoadMeter meter = new LoadMeter(_ -> {}, 0);
-  private final NodeAdmission node = new NodeAdmission(0);
-  private final OverloadController controller = new OverloadController(meter, node, 0);
+  private final TrackerCapacity node = new TrackerCapacity(0);
+  private final AdmissionController controller =
+      new AdmissionController(meter, node, new SplittableRandom(1), 0);
   private int echoAgeMs = 300;
   private int receivedPerHandledCount = 1;
 
@@ -92,12 +94,11 @@ class OverloadControllerTest {
   @Test
   void saturatedProcessorRefusesOnlyJoinsAndAuditsWithRetryTime() {
     runRetries(index -> index, 5);
-    var random = new SplittableRandom(1);
 
     assertThat(Purpose.values())
-        .filteredOn(purpose -> controller.findRefusal(purpose, random) != null)
+        .filteredOn(purpose -> controller.findRefusal(purpose, Standing.ORDINARY, 0) != null)
         .containsExactly(Purpose.JOIN, Purpose.AUDIT);
-    Refusal refusal = controller.findRefusal(Purpose.JOIN, random);
+    Refusal refusal = controller.findRefusal(Purpose.JOIN, Standing.ORDINARY, 0);
     assertThat(refusal.reason()).isEqualTo(RefusalReason.OVERLOADED);
     assertThat(refusal.retryAfterMs()).isBetween(2_000, 6_000);
   }

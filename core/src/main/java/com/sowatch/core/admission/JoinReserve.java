@@ -1,4 +1,4 @@
-package com.sowatch.core.runtime;
+package com.sowatch.core.admission;
 
 /**
  * A token bucket for the joins that pass while a packet limit is unproven. The usual joins leave it

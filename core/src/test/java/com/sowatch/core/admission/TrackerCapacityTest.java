@@ -1,12 +1,12 @@
-package com.sowatch.core.runtime;
+package com.sowatch.core.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 /** Without a pace, 1,000 exchanges a second arrive, of which 20 are servers'. */
-class NodeAdmissionTest {
-  private final NodeAdmission node = new NodeAdmission(0);
+class TrackerCapacityTest {
+  private final TrackerCapacity node = new TrackerCapacity(0);
   private Admission admission = Admission.OPEN;
   private double receivedShare = 1;
   private long nowMs;

@@ -1,4 +1,4 @@
-package com.sowatch.core.runtime;
+package com.sowatch.core.admission;
 
 /**
  * Estimates a limit on the datagrams that reach a tracker. The process cannot see those that are

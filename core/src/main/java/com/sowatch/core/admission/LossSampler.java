@@ -1,4 +1,4 @@
-package com.sowatch.core.runtime;
+package com.sowatch.core.admission;
 
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Hashing;

@@ -1,4 +1,4 @@
-package com.sowatch.core.runtime;
+package com.sowatch.core.admission;
 
 /** An exponential moving average of the rate of events. */
 final class MovingRate {

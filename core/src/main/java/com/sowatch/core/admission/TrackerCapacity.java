@@ -1,23 +1,23 @@
-package com.sowatch.core.runtime;
+package com.sowatch.core.admission;
 
 /**
  * Paces all threads of a tracker to the lower of its packet limit and any fixed limit. Thread-safe.
  */
-final class NodeAdmission {
+public final class TrackerCapacity {
   final RetryQuota retryQuota;
   private final PacketLimitEstimator estimator;
   private final Pacer pacer;
   private final JoinReserve reserve;
   private double fixedLimit = Double.POSITIVE_INFINITY;
 
-  NodeAdmission(long nowMs) {
+  public TrackerCapacity(long nowMs) {
     retryQuota = new RetryQuota(nowMs);
     estimator = new PacketLimitEstimator(nowMs);
     pacer = new Pacer(nowMs);
     reserve = new JoinReserve(nowMs);
   }
 
-  synchronized void setFixedLimit(double exchangesPerSecond) {
+  public synchronized void setFixedLimit(double exchangesPerSecond) {
     if (!(exchangesPerSecond > 0)) {
       throw new IllegalArgumentException(
           "exchangesPerSecond is " + exchangesPerSecond + "; expected a positive number");

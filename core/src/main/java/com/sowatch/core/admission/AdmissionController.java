@@ -1,4 +1,4 @@
-package com.sowatch.core.runtime;
+package com.sowatch.core.admission;
 
 import com.sowatch.core.Sender;
 import com.sowatch.protocol.Exchange;
@@ -7,14 +7,28 @@ import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Timing;
+import java.util.concurrent.Semaphore;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One serving thread's answer to overload, of its own processor or of its tracker. It decides once
- * in each cycle, so an exchange costs only counting. Confined to the thread.
+ * Decides which of one serving thread's exchanges are refused for overload, and how long the
+ * others' senders wait. The limit is the lower of the thread's capacity and its {@link
+ * TrackerCapacity}. It is recomputed once in each cycle, so an exchange costs only counting.
+ * Confined to the thread, unless a method says otherwise. See journal/pacing.md.
  */
-public final class OverloadController {
+public final class AdmissionController {
+  /** How an exchange relates to its shard. */
+  public enum Standing {
+    /** The shard's commits are so late that it takes no more work. */
+    BACKLOGGED,
+    /** The exchange would add a viewer that has no demand here yet. */
+    REGISTRATION,
+    ORDINARY
+  }
+
+  private static final int MAX_QUEUED_CALL_COUNT = 4_096;
+
   /** A thread is saturated once its backlog has left about this much work undone. */
   private static final int SATURATION_MS = 200;
 
@@ -27,10 +41,12 @@ public final class OverloadController {
   private static final int MAX_EXCESS_GAP_MS = 5_000;
 
   private final LoadMeter meter;
-  private final NodeAdmission node;
+  private final TrackerCapacity node;
   private final Pacer pacer;
   private final LossSampler lossSampler;
 
+  private final RandomGenerator random;
+  private final Semaphore callPermits = new Semaphore(MAX_QUEUED_CALL_COUNT);
   private TrafficSample sample = new TrafficSample();
   private volatile Admission admission = Admission.OPEN;
 
@@ -41,15 +57,40 @@ public final class OverloadController {
   private long excessStartMs;
   private long lastExcessMs = Long.MIN_VALUE;
 
-  OverloadController(LoadMeter meter, NodeAdmission node, long nowMs) {
+  public AdmissionController(
+      LoadMeter meter, TrackerCapacity node, RandomGenerator random, long nowMs) {
+    this.random = random;
     this.meter = meter;
     this.node = node;
     lossSampler = new LossSampler(node.retryQuota);
     pacer = new Pacer(nowMs);
   }
 
+  /**
+   * Reserves a position in the thread's task queue for an exchange that is no datagram. May be
+   * called from any thread.
+   *
+   * @return the refusal if the queue is full; else null, and {@link #dequeueCall} must follow
+   */
+  public @Nullable Refusal enqueueCall(Purpose purpose, RandomGenerator callerRandom) {
+    return callPermits.tryAcquire() ? null : createRefusal(purpose, callerRandom);
+  }
+
+  public void dequeueCall() {
+    callPermits.release();
+  }
+
+  /** Returns the refusal of an exchange for a shard that this thread leads, or null to admit it. */
+  public @Nullable Refusal findRefusal(Purpose purpose, Standing standing, long nowMs) {
+    return switch (standing) {
+      case BACKLOGGED -> createRefusal(purpose, random);
+      case REGISTRATION -> findRegistrationRefusal(nowMs);
+      case ORDINARY -> findJoinRefusal(purpose);
+    };
+  }
+
   /** Returns OVERLOADED with a jittered retry time, which is short only if a piece may be due. */
-  public static Refusal createRefusal(Purpose purpose, RandomGenerator random) {
+  private static Refusal createRefusal(Purpose purpose, RandomGenerator random) {
     int minRetryMs =
         switch (purpose) {
           case JOIN -> 2_000;
@@ -59,28 +100,29 @@ public final class OverloadController {
     return new Refusal(RefusalReason.OVERLOADED, random.nextInt(minRetryMs, 3 * minRetryMs));
   }
 
-  Admission getAdmission() {
+  /** May be called from any thread. */
+  public Admission getAdmission() {
     return admission;
   }
 
-  /** Returns the {@link ThreadLoad#utilization}. */
-  double getUtilization() {
+  /** Returns the thread's busy share, or the demand over the capacity if that is higher. */
+  public double getUtilization() {
     return Math.max(meter.getUtilization(), admission.utilization());
   }
 
   /** Call for each authenticated exchange, also for one of a shard that is led elsewhere. */
-  void recordExchange() {
+  public void recordExchange() {
     sample.exchangeCount++;
   }
 
   /** Call for an exchange of a shard that this thread leads. Other retries were lost elsewhere. */
-  void recordLoss(long peerId, Role role, Exchange exchange, long nowMs) {
+  public void recordLoss(long peerId, Role role, Exchange exchange, long nowMs) {
     sample.serverExchangeCount += role == Role.SERVER ? 1 : 0;
     lossSampler.sampleExchange(peerId, role == Role.SERVER, exchange, sample, nowMs);
   }
 
   /** Returns the refusal of an exchange that must be shed, or null. Only joins and audits are. */
-  @Nullable Refusal findRefusal(Purpose purpose, RandomGenerator random) {
+  private @Nullable Refusal findJoinRefusal(Purpose purpose) {
     if (purpose != Purpose.JOIN && purpose != Purpose.AUDIT) {
       return null;
     }
@@ -93,11 +135,11 @@ public final class OverloadController {
   }
 
   /**
-   * Returns the refusal of a {@link ShardLeader#isRegistration registration}, or null. It counts as
-   * a join, but passes in a burst. No descriptor delays its repetition, so the retry time grows.
+   * A registration counts as a join, but passes in a burst. No descriptor delays its repetition, so
+   * the retry time grows.
    */
-  @Nullable Refusal findRegistrationRefusal(RandomGenerator random, long nowMs) {
-    if (findRefusal(Purpose.JOIN, random) == null) {
+  private @Nullable Refusal findRegistrationRefusal(long nowMs) {
+    if (findJoinRefusal(Purpose.JOIN) == null) {
       return null;
     }
     if (nowMs > lastExcessMs + MAX_EXCESS_GAP_MS) {
@@ -112,13 +154,13 @@ public final class OverloadController {
   }
 
   /** Every list may need a server, so servers are never paced. */
-  int getPaceMs(Sender sender) {
+  public int getPaceMs(Sender sender) {
     return sender.getRole() == Role.SERVER
         ? 0
         : admission.computePaceMs(Math.max(0, sample.exchangeCount - 1));
   }
 
-  void updateAdmission(long nowMs) {
+  public void updateAdmission(long nowMs) {
     boolean isSaturated = meter.getBacklogMs() * meter.getUnhandledShare() > SATURATION_MS;
     double capacity = USABLE_BUSY_MS_PER_SECOND / meter.getRequestCostMs();
     Admission own = pacer.addSample(sample, capacity, isSaturated, nowMs);
