@@ -1334,6 +1334,7 @@ components:
         is_rendezvous_requested: {type: boolean}
         local_endpoint: {type: string}
         key_fingerprint: {type: string}
+        relay_slot_count: {type: integer}
     Stamp:
       type: object
       required: [term, time_ms, cookie]
@@ -1487,6 +1488,12 @@ components:
         transfer_ms: {type: integer}
         lead_seconds: {type: integer}
         skipped_piece_count: {type: integer}
+        relay:
+          type: object
+          required: [relay_id, ticket]
+          properties:
+            relay_id: {$ref: '#/components/schemas/Int64'}
+            ticket: {type: string}
     Refusal:
       type: object
       required: [reason, retry_after_ms, stamp]

@@ -155,12 +155,16 @@ LEASE = Block(("lease_id", "q"), ("delivered_kibibytes", "i"))
 FAILURE = Block(("source_id", "q"), ("kind", create_enum_codec(FAILURE_KINDS)))
 ACCESS_PASS_ENTRY = Block(("access_pass", create_hex_codec(ACCESS_PASS.layout.size)))
 ENDPOINT_ENTRY = Block(("endpoint", ENDPOINT))
-CONNECTIVITY = Block(
+VERSION_0_CONNECTIVITY_FIELDS = (
     ("reachability", create_enum_codec(REACHABILITIES)),
     ("mapping_cookie", "q", 0),
     ("is_rendezvous_requested", "?", False),
     ("local_endpoint", LOCAL_ENDPOINT, None),
     ("key_fingerprint", FINGERPRINT, None),
+)
+VERSION_0_CONNECTIVITY = Block(*VERSION_0_CONNECTIVITY_FIELDS)
+CONNECTIVITY = Block(
+    *VERSION_0_CONNECTIVITY_FIELDS, ("relay_slot_count", "B", 0), version_0_size=48
 )
 CACHE_ROLE = Block(("wake_shard_id", OPTIONAL_SHARD_ID, None), ("is_copier", "?", False))
 REPLY = Block(("shard_id", "H"), ("incarnation", "q"), ("sequence", "q"), ("pace_ms", "H", 0))
@@ -243,9 +247,10 @@ def encode_exchange_groups(exchange: Message) -> bytes:
     ]
     alternate_endpoint = offer and offer.get("alternate_endpoint")
     has_cache_role = exchange.get("wake_shard_id") is not None or exchange.get("is_copier")
+    is_version_0 = exchange.get("schema_version") == 0
     omissible_groups = [
         (ENDPOINT_ENTRY, {"endpoint": alternate_endpoint} if alternate_endpoint else None),
-        (CONNECTIVITY, exchange.get("connectivity")),
+        (VERSION_0_CONNECTIVITY if is_version_0 else CONNECTIVITY, exchange.get("connectivity")),
         (CACHE_ROLE, exchange if has_cache_role else None),
     ]
     while omissible_groups and not omissible_groups[-1][1]:

@@ -176,6 +176,7 @@
       <field id="103" name="isRendezvousRequested" type="BooleanCode"/>
       <field id="104" name="localEndpoint" type="LocalEndpoint"/>
       <field id="105" name="keyFingerprint" type="Fingerprint"/>
+      <field id="106" name="relaySlotCount" type="uint8" sinceVersion="1"/>
     </group>
     <group id="110" name="cacheRole">
       <field id="111" name="wakeShardId" type="uint16"/>
@@ -254,6 +255,14 @@
         <field id="94" name="value" type="uint8"/>
       </group>
     </group>
+    <!-- Omitted, with its header, if empty. -->
+    <group id="120" name="relays" sinceVersion="1">
+      <field id="121" name="assignmentIndex" type="uint8" sinceVersion="1"/>
+      <field id="122" name="relayId" type="int64" sinceVersion="1"/>
+      <field id="123" name="ticket" type="Ticket" sinceVersion="1"/>
+      <field id="124" name="firstCell" type="uint8" sinceVersion="1"/>
+      <field id="125" name="cellCount" type="uint8" sinceVersion="1"/>
+    </group>
   </sbe:message>
 
   <sbe:message name="ExpiryNotice" id="3"/>
@@ -276,6 +285,17 @@
     <field id="3" name="viewerId" type="int64"/>
     <field id="4" name="issuedMs" type="int64"/>
     <field id="5" name="viewerEndpoint" type="Endpoint"/>
+  </sbe:message>
+
+  <sbe:message name="RelayNotice" id="10" sinceVersion="1">
+    <field id="1" name="sourceIncarnation" type="int64"/>
+    <field id="2" name="leaseId" type="int64"/>
+    <field id="3" name="viewerId" type="int64"/>
+    <field id="4" name="issuedMs" type="int64"/>
+    <field id="5" name="relayEndpoint" type="Endpoint"/>
+    <field id="6" name="ticket" type="Ticket"/>
+    <field id="7" name="firstCell" type="uint8"/>
+    <field id="8" name="cellCount" type="uint8"/>
   </sbe:message>
 
   <sbe:message name="TitleStateQuery" id="7">

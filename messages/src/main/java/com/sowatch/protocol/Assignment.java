@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param leadSeconds the viewer fetches a piece from this source this long before its turn
  * @param skippedPieceCount if not 0, the lease is only for fetching early, and its pieces begin
  *     this far after the list's first
+ * @param relay if present, {@code endpoint} is the relay's, and {@code keyFingerprint} is still the
+ *     source's
  */
 public record Assignment(
     long sourceId,
@@ -25,7 +27,8 @@ public record Assignment(
     @OptionalField @Nullable KeyFingerprint keyFingerprint,
     @OptionalField int transferMs,
     @OptionalField int leadSeconds,
-    @OptionalField int skippedPieceCount) {
+    @OptionalField int skippedPieceCount,
+    @OptionalField @Nullable Relay relay) {
   /** The lead of a source that is neither costly nor scarce. It rides out a failover. */
   public static final int DEFAULT_LEAD_MS = 6_000;
 
@@ -59,7 +62,8 @@ public record Assignment(
         keyFingerprint,
         0,
         DEFAULT_LEAD_MS / 1_000,
-        0);
+        0,
+        null);
   }
 
   public Assignment withSchedule(int newTransferMs, int newLeadSeconds, int newSkippedPieceCount) {
@@ -74,7 +78,24 @@ public record Assignment(
         keyFingerprint,
         newTransferMs,
         newLeadSeconds,
-        newSkippedPieceCount);
+        newSkippedPieceCount,
+        relay);
+  }
+
+  public Assignment withRelay(Relay newRelay) {
+    return new Assignment(
+        sourceId,
+        isServer,
+        endpoint,
+        endPiece,
+        ticket,
+        pathKind,
+        localEndpoint,
+        keyFingerprint,
+        transferMs,
+        leadSeconds,
+        skippedPieceCount,
+        newRelay);
   }
 
   /** Creates the assignment of a source that has reported no {@link Connectivity}. */

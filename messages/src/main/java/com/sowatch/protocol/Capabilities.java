@@ -10,5 +10,8 @@ public final class Capabilities {
   /** The client answers a hint with an exchange, so it need not poll for better sources. */
   public static final int HINTS = 1;
 
+  /** As a viewer or as a source, the client can dial a {@link Relay}. */
+  public static final int RELAYED_PATHS = 2;
+
   private Capabilities() {}
 }

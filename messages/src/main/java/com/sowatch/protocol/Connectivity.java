@@ -9,18 +9,33 @@ import org.jspecify.annotations.Nullable;
  * @param isRendezvousRequested a path has not opened, so the sender's sources need a notice again
  * @param localEndpoint the sender's private IPv4 endpoint, for viewers behind the same router
  * @param keyFingerprint the key with which the sender serves pieces
+ * @param relaySlotCount the transfers that the sender can forward at once; 0 if it is no relay
  */
 public record Connectivity(
     Reachability reachability,
     long mappingCookie,
     boolean isRendezvousRequested,
     @OptionalField @Nullable Endpoint localEndpoint,
-    @OptionalField @Nullable KeyFingerprint keyFingerprint) {
+    @OptionalField @Nullable KeyFingerprint keyFingerprint,
+    @OptionalField(omitsDefault = true) int relaySlotCount) {
+  public static final int MAX_RELAY_SLOT_COUNT = 255;
+
   public static final Connectivity NONE =
       new Connectivity(Reachability.UNKNOWN, 0, false, null, null);
 
   public Connectivity {
     checkLocalEndpoint(localEndpoint);
+    Arguments.checkRange("relaySlotCount", relaySlotCount, 0, MAX_RELAY_SLOT_COUNT);
+  }
+
+  /** Describes a client that is no relay. */
+  public Connectivity(
+      Reachability reachability,
+      long mappingCookie,
+      boolean isRendezvousRequested,
+      @Nullable Endpoint localEndpoint,
+      @Nullable KeyFingerprint keyFingerprint) {
+    this(reachability, mappingCookie, isRendezvousRequested, localEndpoint, keyFingerprint, 0);
   }
 
   /** Returns whether {@code endpoint} may be a {@code localEndpoint}. No such one is public. */

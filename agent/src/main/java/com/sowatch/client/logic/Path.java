@@ -2,6 +2,7 @@ package com.sowatch.client.logic;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.Relay;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ public final class Path {
   private final Endpoint endpoint;
   private final @Nullable KeyFingerprint keyFingerprint;
   private final boolean isTcp;
+  private @Nullable Relay relay;
   private @Nullable Object attachment;
 
   public Path(
@@ -37,6 +39,17 @@ public final class Path {
   /** Returns whether the path uses TCP, and not QUIC. */
   public boolean isTcp() {
     return isTcp;
+  }
+
+  /**
+   * Returns the relay at {@link #getEndpoint} with its latest ticket, or null for a direct path.
+   */
+  public @Nullable Relay getRelay() {
+    return relay;
+  }
+
+  public void setRelay(@Nullable Relay newRelay) {
+    relay = newRelay;
   }
 
   /** Returns the environment's own state for this path. */

@@ -2,6 +2,7 @@ package com.sowatch.client.logic;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Probe;
+import com.sowatch.protocol.Ticket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,14 @@ public interface PathEnvironment {
   default boolean openPath(Path path) {
     return true;
   }
+
+  /** Presents the latest ticket of a relayed path, which may still be opening, to its relay. */
+  default void renewPath(Path path) {}
+
+  /**
+   * Connects to a relay as a lease's source, unless it has, and serves the viewer that joins it.
+   */
+  default void dialRelay(Endpoint relay, Ticket ticket) {}
 
   /** Ends a connection or its handshake. Called once for each path, also for a failed one. */
   default void closePath(Path path) {}

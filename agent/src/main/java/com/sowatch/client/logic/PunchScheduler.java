@@ -76,7 +76,7 @@ public final class PunchScheduler {
       for (AcceptedNotice entry : accepted) {
         if (nowMs >= entry.getNextPunchMs()) {
           entry.punchCount++;
-          environment.sendPunch(entry.notice.viewerEndpoint(), entry.notice.leaseId(), false);
+          environment.sendPunch(entry.notice.endpoint(), entry.notice.leaseId(), false);
         }
         nextMs = Math.min(nextMs, entry.getNextPunchMs());
       }

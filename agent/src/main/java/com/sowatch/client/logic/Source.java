@@ -2,6 +2,7 @@ package com.sowatch.client.logic;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.Ticket;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,11 @@ public interface Source {
 
   /** Returns the open path to a peer, or null for a server. */
   default @Nullable Path getPath() {
+    return null;
+  }
+
+  /** Returns the relay through which the source is reached, or null. */
+  default @Nullable Relay getRelay() {
     return null;
   }
 }

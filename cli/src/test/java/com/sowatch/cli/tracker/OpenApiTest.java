@@ -60,7 +60,8 @@ class OpenApiTest {
           0,
           false,
           Endpoint.parse("10.0.0.1:1"),
-          new KeyFingerprint(1, 2, 3, 4));
+          new KeyFingerprint(1, 2, 3, 4),
+          1);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Cadence CADENCE = new Cadence(1_000, 4_000, 0, 0, 125, 70, 60);
   private static final long VIEWER_ID = (1L << 62) + 1;
@@ -128,12 +129,12 @@ class OpenApiTest {
           .assertThat(checker.getUnseenMembers())
           .as(
               "only what needs a growing or shared peer, a minute of uptime, overload, a"
-                  + " partition, a replacement or two families")
+                  + " partition, a relay, a replacement or two families")
           .allMatch(member ->
               member.matches(
                       "Location.served_id|SignedTitleRecord.(is_served|keeps_file)|RangeExtension.*|Reply.pace_ms|Reply.is_catalogue_stale|Directory.dual_stack_endpoints")
                   || member.matches(
-                      "Acknowledgement.idle_cells|Reply.cache_advice|CacheAdvice.*|RetentionValue.*"));
+                      "Assignment.relay|Acknowledgement.idle_cells|Reply.cache_advice|CacheAdvice.*|RetentionValue.*"));
       softly
           .assertThat(checker.listEnumValues("Refusal", "reason"))
           .isEqualTo(listNames(RefusalReason.values()));

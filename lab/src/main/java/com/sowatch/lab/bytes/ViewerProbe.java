@@ -9,7 +9,6 @@ import com.sowatch.client.transfer.Download;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.ViewerRecorder;
 import com.sowatch.lab.network.ViewerPlan;
-import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.ViewerProfile;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Title;
@@ -88,11 +87,8 @@ final class ViewerProbe extends SourceProbe<ViewerRecorder> implements ViewerInt
     Topology topology = context.topology();
     boolean isCrossIsp =
         topology.getIsp(transfer.getSource().getSourceId()) != topology.getIsp(plan.peerId());
-    int sourceLocation = PeerIds.getLocation(transfer.getSource().getSourceId());
     recordEvent((recorder, nowMs) -> {
-      float mapCost =
-          topology.world.getMap(nowMs).getCost(sourceLocation, plan.profile().location());
-      recorder.recordMapCost(byteCount, mapCost, nowMs);
+      recorder.recordHops(topology.world, transfer.getSource(), byteCount, nowMs);
       recorder.onTransferEnded(transfer, byteCount, isCorrupt, isCrossIsp, failure, nowMs);
     });
   }

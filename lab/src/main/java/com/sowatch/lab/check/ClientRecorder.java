@@ -150,15 +150,20 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
 
   /** Call after the upload that this one preempts, if any, has ended. */
   public final void onUploadStarted(int titleId, int piece, long nowMs) {
-    if (++uploadCount > slotCount) {
-      recordViolation(
-          Promise.SLOTS, nowMs, "runs %d uploads with %d slots".formatted(uploadCount, slotCount));
-    }
     if (!holdsPiece(titleId, piece)) {
       recordViolation(
           Promise.HASH,
           nowMs,
           "serves piece %d of title %d without a verified copy".formatted(piece, titleId));
+    }
+    onSlotTaken(nowMs);
+  }
+
+  /** An upload has started, of the client's own piece or of bytes that it relays. */
+  public final void onSlotTaken(long nowMs) {
+    if (++uploadCount > slotCount) {
+      recordViolation(
+          Promise.SLOTS, nowMs, "runs %d uploads with %d slots".formatted(uploadCount, slotCount));
     }
     onCapacityChanged(nowMs);
   }

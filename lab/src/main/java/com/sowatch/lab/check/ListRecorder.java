@@ -9,6 +9,7 @@ import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.SourceList;
@@ -256,27 +257,34 @@ final class ListRecorder {
               .formatted(list.mapVersion(), exchange.shardId(), mapVersion, mapVersionServedMs));
     }
     for (Assignment assignment : list.assignments()) {
-      long leaseId = assignment.ticket().leaseId();
-      var grant =
-          new Observation.LeaseGranted(
-              nowMs,
-              assignment.sourceId(),
-              exchange.shardId(),
-              viewer.id,
-              leaseId,
-              firstSentMs,
-              link.firstSentLagMs,
-              partition.getClockLagMs(),
-              reachability,
-              assignment.ticket().window().getCells());
-      Lease previous = findLease(leaseId);
-      // Dropping an outdated renewal leaves the viewer with the lease of its earlier list.
-      if (previous == null || !isOutdated) {
-        if (previous != null) {
-          leases.removeRecord(previous);
-        }
-        leases.appendRecord().reset(grant, list.mapVersion(), isOutdated);
-        partition.recordObservation(grant);
+      Relay relay = assignment.relay();
+      // Both ends dial a relay over TCP, so the source may be of any class that uploads.
+      recordGrant(
+          assignment.sourceId(),
+          assignment.ticket(),
+          relay == null ? reachability : Reachability.OPEN,
+          link,
+          list.mapVersion(),
+          nowMs);
+      if (relay != null) {
+        recordGrant(
+            relay.relayId(),
+            relay.ticket(),
+            Reachability.UDP_BLOCKED,
+            link,
+            list.mapVersion(),
+            nowMs);
+        partition.recordObservation(
+            new Observation.SourceListed(
+                nowMs,
+                relay.relayId(),
+                exchange.shardId(),
+                viewer.id,
+                firstSentMs,
+                list.titleId(),
+                0,
+                0,
+                0));
       }
       partition.recordObservation(
           new Observation.SourceListed(
@@ -289,6 +297,38 @@ final class ListRecorder {
               list.firstPiece() + assignment.skippedPieceCount(),
               assignment.endPiece(),
               0));
+    }
+  }
+
+  private void recordGrant(
+      long sourceId,
+      Ticket ticket,
+      Reachability reachability,
+      ShardLink link,
+      long listMapVersion,
+      long nowMs) {
+    boolean isOutdated = listMapVersion < mapVersion;
+    long leaseId = ticket.leaseId();
+    var grant =
+        new Observation.LeaseGranted(
+            nowMs,
+            sourceId,
+            link.shardId,
+            viewer.id,
+            leaseId,
+            link.firstSentMs,
+            link.firstSentLagMs,
+            partition.getClockLagMs(),
+            reachability,
+            ticket.window().getCells());
+    Lease previous = findLease(leaseId);
+    // Dropping an outdated renewal leaves the viewer with the lease of its earlier list.
+    if (previous == null || !isOutdated) {
+      if (previous != null) {
+        leases.removeRecord(previous);
+      }
+      leases.appendRecord().reset(grant, listMapVersion, isOutdated);
+      partition.recordObservation(grant);
     }
   }
 

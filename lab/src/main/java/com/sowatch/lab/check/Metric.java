@@ -29,6 +29,10 @@ public enum Metric {
   CROSS_ISP_PEER_BYTES,
   LOCAL_SERVER_BYTES,
   CROSS_ISP_SERVER_BYTES,
+  /** The part of the peers' bytes that passed through a relay. */
+  RELAYED_BYTES,
+  /** The further crossings of bytes whose relay was in the ISP of neither end. */
+  RELAY_DETOUR_BYTES,
   /** Received bytes that were not played: of failed copies, or unplayed at a seek or departure. */
   EXTRA_BYTES,
   /** The sum over all transfers of their received kilobytes times their map cost. */

@@ -2,12 +2,16 @@ package com.sowatch.lab.check;
 
 import com.sowatch.client.logic.Source;
 import com.sowatch.client.logic.Transfer;
+import com.sowatch.lab.workload.Geography;
+import com.sowatch.lab.workload.PeerIds;
+import com.sowatch.lab.workload.World;
 import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Reachability;
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Title;
 import com.sowatch.source.TrackerTransport;
@@ -105,6 +109,9 @@ public final class ViewerRecorder extends ClientRecorder {
     if (transfer.getTicket() != null) {
       lists.checkTicket(transfer.getTicket(), source.getSourceId(), true, nowMs);
     }
+    if (source.getRelay() instanceof Relay relay) {
+      lists.checkTicket(relay.ticket(), relay.relayId(), true, nowMs);
+    }
     Long corruptPeerId =
         playback == null || transfer.isCopy()
             ? null
@@ -171,8 +178,27 @@ public final class ViewerRecorder extends ClientRecorder {
     }
   }
 
-  /** Call when a transfer ends, with the map's cost from its source to this viewer. */
-  public void recordMapCost(int receivedBytes, double mapCost, long nowMs) {
+  /** Call when a transfer ends. Each hop has its map cost, and counts if it crosses ISPs. */
+  public void recordHops(World world, Source source, int receivedBytes, long nowMs) {
+    int from = PeerIds.getLocation(source.getSourceId());
+    int to = PeerIds.getLocation(id);
+    if (source.getRelay() instanceof Relay relay) {
+      int via = PeerIds.getLocation(relay.relayId());
+      Geography geography = world.geography();
+      int relayIsp = geography.getIsp(via);
+      if (relayIsp != geography.getIsp(from) && relayIsp != geography.getIsp(to)) {
+        // onTransferEnded counts one crossing if the two ends are in different ISPs.
+        int count = geography.getIsp(from) == geography.getIsp(to) ? 2 : 1;
+        measurements.add(Metric.RELAY_DETOUR_BYTES, nowMs, (long) count * receivedBytes);
+      }
+      measurements.add(Metric.RELAYED_BYTES, nowMs, receivedBytes);
+      recordMapCost(receivedBytes, world.getMap(nowMs).getCost(from, via), nowMs);
+      from = via;
+    }
+    recordMapCost(receivedBytes, world.getMap(nowMs).getCost(from, to), nowMs);
+  }
+
+  void recordMapCost(int receivedBytes, double mapCost, long nowMs) {
     measurements.add(Metric.MAP_COST_KILOBYTES, nowMs, Math.round(mapCost * receivedBytes / 1_000));
   }
 

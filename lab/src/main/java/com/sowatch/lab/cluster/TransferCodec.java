@@ -5,6 +5,7 @@ import com.sowatch.lab.network.TransferMessage;
 import com.sowatch.lab.network.TransferMessage.Limit;
 import com.sowatch.lab.network.TransferMessage.Packet;
 import com.sowatch.lab.network.TransferMessage.Progress;
+import com.sowatch.lab.network.TransferMessage.RelayRequest;
 import com.sowatch.lab.network.TransferMessage.Request;
 import com.sowatch.lab.network.TransferMessage.SourceRate;
 import com.sowatch.protocol.Endpoint;
@@ -20,6 +21,7 @@ final class TransferCodec {
   private static final int PROGRESS = 2;
   private static final int PACKET = 3;
   private static final int SOURCE_RATE = 4;
+  private static final int RELAY_REQUEST = 5;
   private static final List<Packet.Kind> PACKET_KINDS = List.of(Packet.Kind.values());
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
@@ -31,18 +33,11 @@ final class TransferCodec {
     output.writeByte(0).writeLong(message.recipientId()).writeLong(message.arrivalMs());
     output.writeInt(message.transferId());
     switch (message) {
-      case Request request -> {
-        output.writeByte(REQUEST).writeLong(request.viewerId());
-        output.writeInt(request.endpointHash()).writeInt(request.titleId());
-        output.writeInt(request.piece()).writeInt(request.byteCount());
-        output.writeDouble(request.maxBytesPerMs());
-        Ticket ticket = request.ticket();
-        if (ticket != null) {
-          output.writeLong(ticket.leaseId()).writeLong(ticket.subject()).writeInt(ticket.titleId());
-          output.writeLong(ticket.sourceIncarnation()).writeLong(ticket.expiryMs());
-          output.writeByte(ticket.window().firstCell()).writeByte(ticket.window().cellCount());
-          output.writeLong(ticket.macHigh()).writeLong(ticket.macLow());
-        }
+      case Request request -> writeRequest(request, output.writeByte(REQUEST));
+      case RelayRequest relayed -> {
+        writeTicket(
+            relayed.ticket(), output.writeByte(RELAY_REQUEST).writeInt(relayed.endpointHash()));
+        writeRequest(relayed.request(), output.writeLong(relayed.request().recipientId()));
       }
       case Limit limit ->
           output.writeByte(LIMIT).writeLong(limit.viewerId()).writeDouble(limit.maxBytesPerMs());
@@ -69,18 +64,14 @@ final class TransferCodec {
     int transferId = input.readInt();
     int kind = input.readByte();
     return switch (kind) {
-      case REQUEST ->
-          new Request(
+      case REQUEST -> readRequest(recipientId, arrivalMs, transferId, input);
+      case RELAY_REQUEST ->
+          new RelayRequest(
               recipientId,
               arrivalMs,
-              transferId,
-              input.readLong(),
               input.readInt(),
-              input.readInt(),
-              input.readInt(),
-              input.readInt(),
-              input.readDouble(),
-              input.isReadable() ? readTicket(input) : null);
+              readTicket(input),
+              readRequest(input.readLong(), arrivalMs, transferId, input));
       case LIMIT ->
           new Limit(recipientId, arrivalMs, transferId, input.readLong(), input.readDouble());
       case PROGRESS ->
@@ -103,6 +94,37 @@ final class TransferCodec {
       case SOURCE_RATE -> new SourceRate(recipientId, arrivalMs, input.readLong(), input.readInt());
       default -> throw new IllegalArgumentException("transfer message kind is " + kind);
     };
+  }
+
+  private static void writeRequest(Request request, ByteBuf output) {
+    output.writeLong(request.viewerId()).writeInt(request.endpointHash());
+    output.writeInt(request.titleId()).writeInt(request.piece()).writeInt(request.byteCount());
+    output.writeDouble(request.maxBytesPerMs());
+    if (request.ticket() != null) {
+      writeTicket(request.ticket(), output);
+    }
+  }
+
+  private static Request readRequest(
+      long recipientId, long arrivalMs, int transferId, ByteBuf input) {
+    return new Request(
+        recipientId,
+        arrivalMs,
+        transferId,
+        input.readLong(),
+        input.readInt(),
+        input.readInt(),
+        input.readInt(),
+        input.readInt(),
+        input.readDouble(),
+        input.isReadable() ? readTicket(input) : null);
+  }
+
+  private static void writeTicket(Ticket ticket, ByteBuf output) {
+    output.writeLong(ticket.leaseId()).writeLong(ticket.subject()).writeInt(ticket.titleId());
+    output.writeLong(ticket.sourceIncarnation()).writeLong(ticket.expiryMs());
+    output.writeByte(ticket.window().firstCell()).writeByte(ticket.window().cellCount());
+    output.writeLong(ticket.macHigh()).writeLong(ticket.macLow());
   }
 
   private static void writeEndpoint(Endpoint endpoint, ByteBuf output) {

@@ -146,6 +146,10 @@ abstract sealed class Host extends Alarm implements TrackerTransport
     }
   }
 
+  void onLimit(TransferMessage.Limit limit, long nowMs) {
+    uplink.applyLimit(limit, nowMs);
+  }
+
   final void onReply(Reply reply, long nowMs) {
     if (nowMs < trackerPartitionEndMs) {
       return;

@@ -5,19 +5,21 @@ import com.sowatch.client.logic.Source;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.network.TransferMessage.Packet;
 import com.sowatch.lab.workload.Geography;
-import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.Routers;
 import com.sowatch.lab.workload.ViewerProfile.Behaviour;
 import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Hint;
 import com.sowatch.protocol.Reflection;
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.TitleStatePage;
 import com.sowatch.protocol.TrackerMessage;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Carries a host group's punches and handshakes through the routers at both ends. An open path
@@ -27,6 +29,8 @@ final class PeerNetwork {
   /** The first retransmission timeout of QUIC and of TCP. */
   private static final int HANDSHAKE_TIMEOUT_MS = 1_000;
 
+  private static final int PAIRING_TIMEOUT_MS = 5_000;
+
   /** The viewer's end of a path. */
   private static final class Connection {
     final ViewerHost viewer;
@@ -34,8 +38,8 @@ final class PeerNetwork {
     final int id;
     final int addressIndex;
 
-    /** See {@link TransferMessage.Request#endpointHash}. */
-    int sourceEndpointHash;
+    /** The {@link Packet#value} of the acceptance. */
+    long endpointHashes;
 
     Connection(ViewerHost viewer, Path path, int id) {
       this.viewer = viewer;
@@ -49,6 +53,9 @@ final class PeerNetwork {
   private final Geography geography;
   private final Routers routers;
   private final Int2ObjectHashMap<Connection> handshakesById = new Int2ObjectHashMap<>();
+
+  /** By lease id, the end that has dialled a relay first. */
+  private final Long2ObjectHashMap<Packet> waitingEnds = new Long2ObjectHashMap<>();
 
   PeerNetwork(HostGroup group) {
     this.group = group;
@@ -75,6 +82,14 @@ final class PeerNetwork {
     sendHandshake(connection, HANDSHAKE_TIMEOUT_MS);
   }
 
+  /** A peer that accepts no connection does not serve through a relay either. */
+  void dialRelay(ViewerHost source, Endpoint relay, Ticket ticket) {
+    if (source.profile.behaviour() != Behaviour.UNREACHABLE) {
+      sendPacket(
+          source, relay, Packet.Kind.SOURCE_TO_RELAY, source.getEndpointHash(), ticket.leaseId());
+    }
+  }
+
   void closePath(Path path) {
     if (handshakesById.remove(getConnection(path).id) != null) {
       countEvent(Metric.FAILED_PATHS);
@@ -96,7 +111,14 @@ final class PeerNetwork {
 
   static int getEndpointHash(Source source) {
     Path path = source.getPath();
-    return path == null ? source.getEndpoint().hashCode() : getConnection(path).sourceEndpointHash;
+    return path == null
+        ? source.getEndpoint().hashCode()
+        : (int) getConnection(path).endpointHashes;
+  }
+
+  static int getRelayHash(Source source) {
+    return (int)
+        (getConnection(Objects.requireNonNull(source.getPath())).endpointHashes >> Integer.SIZE);
   }
 
   void receivePacket(ViewerHost host, Packet packet, long nowMs) {
@@ -110,11 +132,12 @@ final class PeerNetwork {
       }
       case QUIC_HELLO -> acceptHandshake(host, packet, Packet.Kind.QUIC_ACCEPT);
       case TCP_HELLO -> acceptHandshake(host, packet, Packet.Kind.TCP_ACCEPT);
+      case VIEWER_TO_RELAY, SOURCE_TO_RELAY -> pairEnds(host, packet, nowMs);
       case QUIC_ACCEPT, TCP_ACCEPT -> {
         Connection connection = handshakesById.get(packet.transferId());
         if (connection != null && connection.viewer == host) {
           handshakesById.remove(connection.id);
-          connection.sourceEndpointHash = (int) packet.value();
+          connection.endpointHashes = packet.value();
           host.logic.onPathOpened(connection.path, host.getLogicTime(nowMs));
           host.poll(nowMs);
         }
@@ -131,13 +154,14 @@ final class PeerNetwork {
               mapping,
               reflection.isUnsolicited(),
               reflection.alternatePort());
+      case RendezvousNotice notice when notice.relayTicket() != null -> message;
       case RendezvousNotice notice ->
           new RendezvousNotice(
               notice.sourceIncarnation(),
               notice.leaseId(),
               notice.viewerId(),
               notice.issuedMs(),
-              geography.getEndpoint(notice.viewerId()).withPort(notice.viewerEndpoint().port()));
+              geography.getEndpoint(notice.viewerId()).withPort(notice.endpoint().port()));
       case Reply _, Hint _, TitleStatePage _ -> message;
     };
   }
@@ -146,7 +170,7 @@ final class PeerNetwork {
     return switch (packet.kind()) {
       case PUNCH, QUIC_HELLO, QUIC_ACCEPT ->
           host.admitInbound(packet.origin(), packet.target(), nowMs);
-      case TCP_HELLO -> host.admitConnection(packet.target());
+      case TCP_HELLO, VIEWER_TO_RELAY, SOURCE_TO_RELAY -> host.admitConnection(packet.target());
       case TCP_ACCEPT -> true;
     };
   }
@@ -157,10 +181,40 @@ final class PeerNetwork {
     }
   }
 
+  /** Once both ends have dialled, TLS takes a round trip to the source before the acceptance. */
+  private void pairEnds(ViewerHost relay, Packet hello, long nowMs) {
+    if (relay.profile.behaviour() == Behaviour.UNREACHABLE) {
+      return;
+    }
+    Packet other = waitingEnds.remove(hello.value());
+    if (other == null || other.kind() == hello.kind()) {
+      waitingEnds.put(hello.value(), hello);
+      group.wheel.schedule(
+          nowMs + PAIRING_TIMEOUT_MS, _ -> waitingEnds.remove(hello.value(), hello));
+      return;
+    }
+    Packet viewer = hello.kind() == Packet.Kind.VIEWER_TO_RELAY ? hello : other;
+    Packet source = hello.kind() == Packet.Kind.VIEWER_TO_RELAY ? other : hello;
+    long hashes =
+        (long) relay.getEndpointHash() << Integer.SIZE
+            | Integer.toUnsignedLong(source.transferId());
+    group.wheel.schedule(
+        nowMs + group.getRoundTripMs(relay.peerId, geography.findViewerId(source.origin())),
+        _ ->
+            sendPacket(
+                relay, viewer.origin(), Packet.Kind.TCP_ACCEPT, viewer.transferId(), hashes));
+  }
+
   private void sendHandshake(Connection connection, int timeoutMs) {
     Path path = connection.path;
     Packet.Kind kind = path.isTcp() ? Packet.Kind.TCP_HELLO : Packet.Kind.QUIC_HELLO;
-    sendPacket(connection.viewer, path.getEndpoint(), kind, connection.id, 0);
+    Relay relay = path.getRelay();
+    sendPacket(
+        connection.viewer,
+        path.getEndpoint(),
+        relay == null ? kind : Packet.Kind.VIEWER_TO_RELAY,
+        connection.id,
+        relay == null ? 0 : relay.ticket().leaseId());
     group.wheel.schedule(
         group.getNowMs() + timeoutMs,
         _ -> {
@@ -175,7 +229,11 @@ final class PeerNetwork {
   private void sendPacket(
       ViewerHost sender, Endpoint target, Packet.Kind kind, int connectionId, long value) {
     long nowMs = group.getNowMs();
-    boolean isTcp = kind == Packet.Kind.TCP_HELLO || kind == Packet.Kind.TCP_ACCEPT;
+    boolean isTcpHello =
+        kind == Packet.Kind.TCP_HELLO
+            || kind == Packet.Kind.VIEWER_TO_RELAY
+            || kind == Packet.Kind.SOURCE_TO_RELAY;
+    boolean isTcp = isTcpHello || kind == Packet.Kind.TCP_ACCEPT;
     Endpoint origin = isTcp ? sender.getAddress() : sender.translateOutbound(target);
     long recipientId = geography.findViewerId(target);
     if (origin == null
@@ -186,12 +244,9 @@ final class PeerNetwork {
         || isLost(sender.peerId, recipientId)) {
       return;
     }
-    int roundTripMs =
-        geography.getRoundTripMs(
-            geography.getProximity(
-                PeerIds.getLocation(sender.peerId), PeerIds.getLocation(recipientId)));
+    int roundTripMs = group.getRoundTripMs(sender.peerId, recipientId);
     // TLS starts after the round trip of TCP's own handshake.
-    int delayMs = Math.ceilDiv(roundTripMs, 2) + (kind == Packet.Kind.TCP_HELLO ? roundTripMs : 0);
+    int delayMs = Math.ceilDiv(roundTripMs, 2) + (isTcpHello ? roundTripMs : 0);
     group.sendTransferMessage(
         new Packet(recipientId, nowMs + delayMs, connectionId, kind, origin, target, value));
   }

@@ -37,6 +37,20 @@ public sealed interface TransferMessage {
       @Nullable Ticket ticket)
       implements TransferMessage {}
 
+  /**
+   * The viewer sends {@code request} through a relay.
+   *
+   * @param endpointHash of the relay when the viewer connected
+   */
+  record RelayRequest(
+      long recipientId, long arrivalMs, int endpointHash, Ticket ticket, Request request)
+      implements TransferMessage {
+    @Override
+    public int transferId() {
+      return request.transferId();
+    }
+  }
+
   /** The transfer's share of the viewer's downlink changed. A rate of 0 cancels the transfer. */
   record Limit(
       long recipientId, long arrivalMs, int transferId, long viewerId, double maxBytesPerMs)
@@ -64,8 +78,9 @@ public sealed interface TransferMessage {
   /**
    * A packet between peers that have no path yet, which their routers may drop.
    *
-   * @param transferId the viewer's number for the connection
-   * @param value a punch's lease id, or an acceptance's {@link Request#endpointHash}
+   * @param transferId the viewer's number for the connection, or the {@link Request#endpointHash}
+   *     of a source that dials a relay
+   * @param value a lease id, or an acceptance's endpoint hashes: the relay's, then the source's
    */
   record Packet(
       long recipientId,
@@ -82,7 +97,9 @@ public sealed interface TransferMessage {
       QUIC_HELLO,
       QUIC_ACCEPT,
       TCP_HELLO,
-      TCP_ACCEPT
+      TCP_ACCEPT,
+      VIEWER_TO_RELAY,
+      SOURCE_TO_RELAY
     }
   }
 }

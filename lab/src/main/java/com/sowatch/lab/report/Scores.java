@@ -30,10 +30,14 @@ final class Scores {
     long playedBytes = measurements.getTotal(Metric.PLAYED_BYTES);
     long remoteServerBytes = measurements.getTotal(Metric.CROSS_ISP_SERVER_BYTES);
     long serverBytes = measurements.getTotal(Metric.LOCAL_SERVER_BYTES) + remoteServerBytes;
-    long crossIspBytes = measurements.getTotal(Metric.CROSS_ISP_PEER_BYTES) + remoteServerBytes;
+    long crossIspBytes =
+        measurements.getTotal(Metric.CROSS_ISP_PEER_BYTES)
+            + measurements.getTotal(Metric.RELAY_DETOUR_BYTES)
+            + remoteServerBytes;
     putShare(report, "server_share", serverBytes, playedBytes);
     putShare(report, "cross_isp_share", crossIspBytes, playedBytes);
     putShare(report, "delivery_cost", serverBytes + crossIspBytes, playedBytes);
+    putShare(report, "relayed_share", measurements.getTotal(Metric.RELAYED_BYTES), playedBytes);
     putShare(report, "extra_byte_share", measurements.getTotal(Metric.EXTRA_BYTES), playedBytes);
     putShare(
         report,

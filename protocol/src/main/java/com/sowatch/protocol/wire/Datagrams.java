@@ -1,5 +1,6 @@
 package com.sowatch.protocol.wire;
 
+import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
@@ -23,6 +24,7 @@ public final class Datagrams {
   private static final int MIN_BYTES = PEER_ID_OFFSET + Long.BYTES + DatagramCipher.OVERHEAD_BYTES;
   private static final int MIN_REQUEST_BYTES = 124;
   private static final int REQUEST_BYTES_PER_ASSIGNMENT = 48;
+  private static final int REQUEST_BYTES_FOR_RELAYS = 44;
   private static final int MIN_AUDIT_BYTES = 324;
 
   private Datagrams() {}
@@ -33,8 +35,12 @@ public final class Datagrams {
       return MIN_AUDIT_BYTES;
     }
     Demand demand = exchange.demand();
+    if (demand == null) {
+      return MIN_REQUEST_BYTES;
+    }
     return MIN_REQUEST_BYTES
-        + (demand == null ? 0 : REQUEST_BYTES_PER_ASSIGNMENT * demand.getMaxListSize());
+        + REQUEST_BYTES_PER_ASSIGNMENT * demand.getMaxListSize()
+        + (exchange.hasCapability(Capabilities.RELAYED_PATHS) ? REQUEST_BYTES_FOR_RELAYS : 0);
   }
 
   static ByteBuffer startHeader(ByteBuffer header, byte direction) {

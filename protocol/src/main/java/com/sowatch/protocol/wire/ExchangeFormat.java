@@ -175,6 +175,7 @@ final class ExchangeFormat {
             .next()
             .reachability(REACHABILITIES.encodeValue(connectivity.reachability()))
             .mappingCookie(connectivity.mappingCookie())
+            .relaySlotCount((short) connectivity.relaySlotCount())
             .isRendezvousRequested(Fields.encodeBoolean(connectivity.isRendezvousRequested()));
     Fields.encodeLocalEndpoint(group.localEndpoint(), connectivity.localEndpoint());
     Fields.encodeFingerprint(group.keyFingerprint(), connectivity.keyFingerprint());
@@ -194,7 +195,11 @@ final class ExchangeFormat {
         group.mappingCookie(),
         Fields.decodeBoolean(group.isRendezvousRequested()),
         Fields.decodeLocalEndpoint(group.localEndpoint()),
-        Fields.decodeFingerprint(group.keyFingerprint()));
+        Fields.decodeFingerprint(group.keyFingerprint()),
+        group.actingBlockLength()
+                > ExchangeDecoder.ConnectivityDecoder.relaySlotCountEncodingOffset()
+            ? group.relaySlotCount()
+            : 0);
   }
 
   private @Nullable AccessPass decodeAccessPass() {

@@ -4,8 +4,10 @@ import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.sbe.BooleanCode;
 import com.sowatch.protocol.sbe.EndpointDecoder;
 import com.sowatch.protocol.sbe.EndpointEncoder;
@@ -16,6 +18,8 @@ import com.sowatch.protocol.sbe.LocalEndpointEncoder;
 import com.sowatch.protocol.sbe.MessageHeaderDecoder;
 import com.sowatch.protocol.sbe.StampDecoder;
 import com.sowatch.protocol.sbe.StampEncoder;
+import com.sowatch.protocol.sbe.TicketDecoder;
+import com.sowatch.protocol.sbe.TicketEncoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +86,30 @@ final class Fields {
     var value =
         new KeyFingerprint(decoder.word0(), decoder.word1(), decoder.word2(), decoder.word3());
     return value.equals(NO_FINGERPRINT) ? null : value;
+  }
+
+  /** The window has fields of its own. */
+  static void encodeTicket(TicketEncoder encoder, Ticket ticket) {
+    encoder
+        .leaseId(ticket.leaseId())
+        .subject(ticket.subject())
+        .titleId(ticket.titleId())
+        .sourceIncarnation(ticket.sourceIncarnation())
+        .expiryMs(ticket.expiryMs())
+        .macHigh(ticket.macHigh())
+        .macLow(ticket.macLow());
+  }
+
+  static Ticket decodeTicket(TicketDecoder decoder, int firstCell, int cellCount) {
+    return new Ticket(
+        decoder.leaseId(),
+        decoder.subject(),
+        decoder.titleId(),
+        decoder.sourceIncarnation(),
+        decoder.expiryMs(),
+        new LeaseWindow(firstCell, cellCount),
+        decoder.macHigh(),
+        decoder.macLow());
   }
 
   /** Returns whether the group of an optional part has its entry. */

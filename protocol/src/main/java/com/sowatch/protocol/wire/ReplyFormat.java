@@ -12,6 +12,7 @@ import com.sowatch.protocol.PathKind;
 import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.Route;
@@ -26,7 +27,6 @@ import com.sowatch.protocol.sbe.PathCode;
 import com.sowatch.protocol.sbe.RefusalCode;
 import com.sowatch.protocol.sbe.ReplyDecoder;
 import com.sowatch.protocol.sbe.ReplyEncoder;
-import com.sowatch.protocol.sbe.TicketDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +71,9 @@ final class ReplyFormat {
     if (reply.cacheAdvice() != null) {
       encodeCacheAdvice(reply.cacheAdvice());
     }
+    if (reply.list() != null) {
+      encodeRelays(reply.list().assignments(), reply.cacheAdvice() != null);
+    }
     return encoder.limit();
   }
 
@@ -88,16 +91,21 @@ final class ReplyFormat {
     Arguments.checkRange(
         "templateId", templateId, ReplyDecoder.TEMPLATE_ID, ReplyDecoder.TEMPLATE_ID);
     decoder.wrapAndApplyHeader(buffer, 0, headerDecoder);
+    Acknowledgement acknowledgement = decodeAcknowledgement();
+    SourceList list = decodeList();
+    Refusal refusal = decodeRefusal();
+    Route route = decodeRoute();
+    CacheAdvice advice = decodeCacheAdvice();
     return new Reply(
         decoder.shardId(),
         decoder.incarnation(),
         decoder.sequence(),
-        decodeAcknowledgement(),
-        decodeList(),
-        decodeRefusal(),
-        decodeRoute(),
+        acknowledgement,
+        list == null ? null : decodeRelays(list),
+        refusal,
+        route,
         decoder.paceMs(),
-        decodeCacheAdvice(),
+        advice,
         headerDecoder.blockLength() > SHORT_BLOCK_LENGTH
             && Fields.decodeBoolean(decoder.isCatalogueStale()));
   }
@@ -191,15 +199,7 @@ final class ReplyFormat {
       assignments
           .firstCell((short) ticket.window().firstCell())
           .cellCount((short) ticket.window().cellCount());
-      assignments
-          .ticket()
-          .leaseId(ticket.leaseId())
-          .subject(ticket.subject())
-          .titleId(ticket.titleId())
-          .sourceIncarnation(ticket.sourceIncarnation())
-          .expiryMs(ticket.expiryMs())
-          .macHigh(ticket.macHigh())
-          .macLow(ticket.macLow());
+      Fields.encodeTicket(assignments.ticket(), ticket);
     }
   }
 
@@ -211,30 +211,61 @@ final class ReplyFormat {
     var assignmentGroup = group.next().assignments();
     List<Assignment> assignments = new ArrayList<>(assignmentGroup.count());
     for (var assignment : assignmentGroup) {
-      TicketDecoder ticket = assignment.ticket();
       assignments.add(
           new Assignment(
               assignment.sourceId(),
               Fields.decodeBoolean(assignment.isServer()),
               Fields.decodeEndpoint(assignment.endpoint()),
               assignment.endPiece(),
-              new Ticket(
-                  ticket.leaseId(),
-                  ticket.subject(),
-                  ticket.titleId(),
-                  ticket.sourceIncarnation(),
-                  ticket.expiryMs(),
-                  new LeaseWindow(assignment.firstCell(), assignment.cellCount()),
-                  ticket.macHigh(),
-                  ticket.macLow()),
+              Fields.decodeTicket(
+                  assignment.ticket(), assignment.firstCell(), assignment.cellCount()),
               PATH_KINDS.decodeValue(assignment.pathKind()),
               Fields.decodeLocalEndpoint(assignment.localEndpoint()),
               Fields.decodeFingerprint(assignment.keyFingerprint()),
               assignment.transferMs(),
               assignment.leadSeconds(),
-              assignment.skippedPieceCount()));
+              assignment.skippedPieceCount(),
+              null));
     }
     return new SourceList(group.mapVersion(), group.titleId(), group.firstPiece(), assignments);
+  }
+
+  private void encodeRelays(List<Assignment> assignments, boolean hasCacheAdvice) {
+    int relayCount = 0;
+    for (int i = 0; i < assignments.size(); i++) {
+      relayCount += assignments.get(i).relay() == null ? 0 : 1;
+    }
+    if (relayCount == 0) {
+      return;
+    }
+    if (!hasCacheAdvice) {
+      encoder.cacheAdviceCount(0);
+    }
+    var group = encoder.relaysCount(relayCount);
+    for (int i = 0; i < assignments.size(); i++) {
+      Relay relay = assignments.get(i).relay();
+      if (relay != null) {
+        LeaseWindow window = relay.ticket().window();
+        group.next().assignmentIndex((short) i).relayId(relay.relayId());
+        group.firstCell((short) window.firstCell()).cellCount((short) window.cellCount());
+        Fields.encodeTicket(group.ticket(), relay.ticket());
+      }
+    }
+  }
+
+  /** Returns {@code list} with the relays of the reply's last group. */
+  private SourceList decodeRelays(SourceList list) {
+    if (decoder.limit() == decoder.buffer().capacity()) {
+      return list;
+    }
+    List<Assignment> assignments = new ArrayList<>(list.assignments());
+    for (var entry : decoder.relays()) {
+      int index = entry.assignmentIndex();
+      Arguments.checkRange("assignmentIndex", index, 0, assignments.size() - 1);
+      Ticket ticket = Fields.decodeTicket(entry.ticket(), entry.firstCell(), entry.cellCount());
+      assignments.set(index, assignments.get(index).withRelay(new Relay(entry.relayId(), ticket)));
+    }
+    return new SourceList(list.mapVersion(), list.titleId(), list.firstPiece(), assignments);
   }
 
   private void encodeRefusal(@Nullable Refusal refusal) {

@@ -5,6 +5,7 @@ import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.RendezvousNotice;
+import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.sbe.HintDecoder;
 import com.sowatch.protocol.sbe.HintEncoder;
@@ -14,6 +15,8 @@ import com.sowatch.protocol.sbe.ProbeDecoder;
 import com.sowatch.protocol.sbe.ProbeEncoder;
 import com.sowatch.protocol.sbe.ReflectionDecoder;
 import com.sowatch.protocol.sbe.ReflectionEncoder;
+import com.sowatch.protocol.sbe.RelayNoticeDecoder;
+import com.sowatch.protocol.sbe.RelayNoticeEncoder;
 import com.sowatch.protocol.sbe.RendezvousNoticeDecoder;
 import com.sowatch.protocol.sbe.RendezvousNoticeEncoder;
 import org.agrona.DirectBuffer;
@@ -71,6 +74,9 @@ final class TraversalFormat {
   }
 
   private int encodeRendezvousNotice(RendezvousNotice notice, MutableDirectBuffer buffer) {
+    if (notice.relayTicket() != null) {
+      return encodeRelayNotice(notice, notice.relayTicket(), buffer);
+    }
     var encoder =
         new RendezvousNoticeEncoder()
             .wrapAndApplyHeader(buffer, 0, headerEncoder)
@@ -78,7 +84,7 @@ final class TraversalFormat {
             .leaseId(notice.leaseId())
             .viewerId(notice.viewerId())
             .issuedMs(notice.issuedMs());
-    Fields.encodeEndpoint(encoder.viewerEndpoint(), notice.viewerEndpoint());
+    Fields.encodeEndpoint(encoder.viewerEndpoint(), notice.endpoint());
     return encoder.limit();
   }
 
@@ -88,6 +94,7 @@ final class TraversalFormat {
       case ReflectionDecoder.TEMPLATE_ID -> decodeReflection(buffer);
       case RendezvousNoticeDecoder.TEMPLATE_ID -> decodeNotice(buffer);
       case HintDecoder.TEMPLATE_ID -> decodeHint(buffer);
+      case RelayNoticeDecoder.TEMPLATE_ID -> decodeRelayNotice(buffer);
       default -> null;
     };
   }
@@ -114,5 +121,32 @@ final class TraversalFormat {
         decoder.viewerId(),
         decoder.issuedMs(),
         Fields.decodeEndpoint(decoder.viewerEndpoint()));
+  }
+
+  private int encodeRelayNotice(
+      RendezvousNotice notice, Ticket ticket, MutableDirectBuffer buffer) {
+    var encoder =
+        new RelayNoticeEncoder()
+            .wrapAndApplyHeader(buffer, 0, headerEncoder)
+            .sourceIncarnation(notice.sourceIncarnation())
+            .leaseId(notice.leaseId())
+            .viewerId(notice.viewerId())
+            .issuedMs(notice.issuedMs())
+            .firstCell((short) ticket.window().firstCell())
+            .cellCount((short) ticket.window().cellCount());
+    Fields.encodeEndpoint(encoder.relayEndpoint(), notice.endpoint());
+    Fields.encodeTicket(encoder.ticket(), ticket);
+    return encoder.limit();
+  }
+
+  private RendezvousNotice decodeRelayNotice(DirectBuffer buffer) {
+    var decoder = new RelayNoticeDecoder().wrapAndApplyHeader(buffer, 0, headerDecoder);
+    return new RendezvousNotice(
+        decoder.sourceIncarnation(),
+        decoder.leaseId(),
+        decoder.viewerId(),
+        decoder.issuedMs(),
+        Fields.decodeEndpoint(decoder.relayEndpoint()),
+        Fields.decodeTicket(decoder.ticket(), decoder.firstCell(), decoder.cellCount()));
   }
 }

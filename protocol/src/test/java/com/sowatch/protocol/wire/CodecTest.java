@@ -4,6 +4,8 @@ import static com.sowatch.protocol.auth.Rejections.assertRejected;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -11,8 +13,10 @@ import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.auth.AccessPass;
@@ -23,6 +27,7 @@ import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.protocol.sbe.MessageHeaderEncoder;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -114,6 +119,39 @@ class CodecTest {
         assertThat(sealReply(largest).remaining())
             .isLessThanOrEqualTo(3 * client.sealExchange(VIEWER, null, smallest).remaining());
       }
+    }
+  }
+
+  @Test
+  void largestReplyWithRelaysFitsAndKeepsThem() throws RejectedException {
+    for (int size = 1; size <= Relay.MAX_LIST_SIZE; size++) {
+      Reply plain = new MessageGenerator(4, true).generateReply(false, size, size % 2 == 0);
+      List<Assignment> assignments = new ArrayList<>(plain.list().assignments());
+      for (int i = Math.max(0, size - Relay.MAX_COUNT_PER_LIST); i < size; i++) {
+        assignments.set(
+            i, assignments.get(i).withRelay(new Relay(i, assignments.getFirst().ticket())));
+      }
+      var largest =
+          new Reply(
+              plain.shardId(),
+              1,
+              1,
+              plain.acknowledgement(),
+              new SourceList(1, 7, 0, assignments),
+              plain.refusal(),
+              plain.route(),
+              0,
+              plain.cacheAdvice(),
+              true);
+      Exchange smallest =
+          createExchange(Purpose.HEARTBEAT, size).withCapabilities(Capabilities.RELAYED_PATHS);
+      int requestLength = client.sealExchange(VIEWER, null, smallest).remaining();
+
+      ByteBuffer datagram = sealReply(largest);
+
+      assertThat(datagram.remaining())
+          .isLessThanOrEqualTo(Math.min(Datagrams.MAX_BYTES, 3 * requestLength));
+      assertThat(client.openMessage(VIEWER.sessionKey(), datagram)).isEqualTo(largest);
     }
   }
 

@@ -156,7 +156,8 @@ final class MessageGenerator {
         random.nextLong(),
         random.nextBoolean(),
         generateLocalEndpoint(),
-        generateFingerprint());
+        generateFingerprint(),
+        pickInt(0, Connectivity.MAX_RELAY_SLOT_COUNT));
   }
 
   private @Nullable Endpoint generateLocalEndpoint() {
@@ -260,7 +261,8 @@ final class MessageGenerator {
         generateFingerprint(),
         pickInt(0, LeaseWindow.FRAME_MS),
         pickInt(0, 65_535),
-        pickInt(0, 65_535));
+        pickInt(0, 65_535),
+        null);
   }
 
   private Route generateRoute() {

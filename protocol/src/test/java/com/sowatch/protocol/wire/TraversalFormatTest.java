@@ -7,11 +7,14 @@ import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Hint;
 import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Reflection;
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
@@ -52,6 +55,13 @@ class TraversalFormatTest {
             client.openMessage(
                 source.sessionKey(), tracker.sealNotice(1, viewer.sessionKey(), notice)))
         .isInstanceOf(RejectedException.class);
+
+    var ticket = new Ticket(78, 10_000, Relay.SOURCE_END, 3, 31_000, new LeaseWindow(60, 9), 4, 5);
+    var relayNotice = new RendezvousNotice(9, 77, 2, 1_000, ENDPOINT, ticket);
+    assertThat(
+            client.openMessage(
+                source.sessionKey(), tracker.sealNotice(1, source.sessionKey(), relayNotice)))
+        .isEqualTo(relayNotice);
 
     var hint = new Hint(4_095, -9, 77);
     assertThat(

@@ -196,7 +196,6 @@ class TraversalTest {
     Received notice = source.awaitMessage(RendezvousNotice.class::isInstance);
 
     assertThat(notice.origin()).isEqualTo(cluster.waitForLeader().getEndpoint());
-    assertThat(((RendezvousNotice) notice.message()).viewerEndpoint())
-        .isEqualTo(viewer.getEndpoint());
+    assertThat(((RendezvousNotice) notice.message()).endpoint()).isEqualTo(viewer.getEndpoint());
   }
 }
