@@ -9,6 +9,9 @@ public interface ClientTransport<D extends ReceivedDatagram> {
   /** Passes the exchange of an authentic datagram to {@link ShardRuntime#handleExchange}. */
   void openDatagram(D datagram);
 
+  /** Allows the reuse of a datagram that has been opened or discarded. */
+  default void releaseDatagram(D datagram) {}
+
   /** Sends {@code reply} by the next {@link #flush}. */
   void sendReply(Sender recipient, Reply reply);
 

@@ -30,10 +30,11 @@ final class DatagramQueue<D extends ReceivedDatagram> {
   private final long[] peerIds = new long[GROUP_SIZE];
   private final ObjIntConsumer<long[]> prefetcher;
   private final Consumer<D> handler;
-  private final Runnable discardListener;
+  private final Consumer<D> discardListener;
 
   /** {@code prefetcher} gets the claimed peer ids and their count, before {@code handler} runs. */
-  DatagramQueue(ObjIntConsumer<long[]> prefetcher, Consumer<D> handler, Runnable discardListener) {
+  DatagramQueue(
+      ObjIntConsumer<long[]> prefetcher, Consumer<D> handler, Consumer<D> discardListener) {
     this.prefetcher = prefetcher;
     this.handler = handler;
     this.discardListener = discardListener;
@@ -82,7 +83,6 @@ final class DatagramQueue<D extends ReceivedDatagram> {
   }
 
   private void discardOldest() {
-    entries.removeFirst();
-    discardListener.run();
+    discardListener.accept(entries.removeFirst());
   }
 }

@@ -5,6 +5,11 @@ public interface Scheduler {
   /** Returns the time of a monotonic clock. */
   long readMs();
 
+  /** Converts a time to a clock that other trackers roughly share. Only CPU use depends on it. */
+  default long toSharedTime(long timeMs) {
+    return timeMs;
+  }
+
   /** Runs {@code task} on the thread after {@code delayMs}, and after any read that is due. */
   void scheduleTask(Runnable task, long delayMs);
 }

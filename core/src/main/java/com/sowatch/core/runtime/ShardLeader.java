@@ -162,6 +162,11 @@ public final class ShardLeader {
     shard.prefetchMembers(peerIds, count);
   }
 
+  /** The state of a term that has ended may be half changed. */
+  @Nullable Sender findSender(long peerId) {
+    return isEnded ? null : shard.findSender(peerId);
+  }
+
   /** Returns a refusal to send at once, or null if any reply follows a commit. */
   @Nullable Reply handleExchange(Sender sender, Exchange exchange, int paceMs, long nowMs) {
     try {

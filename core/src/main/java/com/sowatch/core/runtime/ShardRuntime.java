@@ -12,13 +12,13 @@ import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.Reply;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardRuntime<D extends ReceivedDatagram> {
   /** The most datagrams that wait in the queue. */
   public static final int QUEUE_CAPACITY = DatagramQueue.CAPACITY;
+
+  /** A transport ends a read after this many datagrams. */
+  public static final int MAX_READ_COUNT = 1_024;
 
   private static final int IDLE_CYCLE_MS = 100;
   private static final int RELEASE_INTERVAL_MS = 5;
@@ -54,7 +57,10 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private final AdmissionController admission;
   private final DatagramQueue<D> received;
   private final HeldExchanges held = new HeldExchanges();
-  private final Map<Integer, ShardLeader> leaders = new ConcurrentHashMap<>();
+
+  /** A thread rarely leads more than one shard. The array is replaced at each change. */
+  private volatile ShardLeader[] leaders = {};
+
   private volatile ThreadLoad load = ThreadLoad.IDLE;
   private volatile double datagramRate;
   private volatile List<Integer> lateShardIds = List.of();
@@ -86,8 +92,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     meter = new LoadMeter(observer::onBusy, lastCycleMs);
     admission = new AdmissionController(meter, node.capacity, random, lastCycleMs);
     received =
-        new DatagramQueue<>(
-            this::prefetchMembers, this::handleDatagram, observer::onDatagramDiscarded);
+        new DatagramQueue<>(this::prefetchMembers, this::handleDatagram, this::discardDatagram);
   }
 
   /**
@@ -122,9 +127,12 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   /** Ends any earlier term of the leader's shard. */
   public void startLeadership(ShardLeader leader) {
     stopLeadership(leader.shardId);
-    leaders.put(leader.shardId, leader);
+    leaders =
+        Stream.concat(Stream.of(leaders), Stream.of(leader))
+            .sorted(Comparator.comparingInt(each -> each.shardId))
+            .toArray(ShardLeader[]::new);
     long nowMs = scheduler.readMs();
-    if (leaders.size() == 1) {
+    if (leaders.length == 1) {
       loadPublishedMs = nowMs;
     }
     runCycle(nowMs);
@@ -134,11 +142,10 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   }
 
   public void stopLeadership(int shardId) {
-    ShardLeader leader = leaders.remove(shardId);
-    if (leader != null) {
-      leader.endTerm();
-    }
-    if (leaders.isEmpty()) {
+    Stream.of(leaders).filter(leader -> leader.shardId == shardId).forEach(ShardLeader::endTerm);
+    leaders =
+        Stream.of(leaders).filter(leader -> leader.shardId != shardId).toArray(ShardLeader[]::new);
+    if (leaders.length == 0) {
       load = ThreadLoad.IDLE;
       datagramRate = 0;
       lateShardIds = List.of();
@@ -147,13 +154,28 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
 
   /** Returns the shard's leader if it is serving here. */
   public @Nullable ShardLeader findLeader(int shardId) {
-    ShardLeader leader = leaders.get(shardId);
-    return leader != null && leader.isServing() ? leader : null;
+    for (ShardLeader leader : leaders) {
+      if (leader.shardId == shardId) {
+        return leader.isServing() ? leader : null;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the sender that one of the led shards has retained for {@code peerId}. */
+  public @Nullable Sender findSender(long peerId) {
+    for (ShardLeader leader : leaders) {
+      Sender sender = leader.findSender(peerId);
+      if (sender != null) {
+        return sender;
+      }
+    }
+    return null;
   }
 
   /** May be called from any thread. */
-  public Set<Integer> getLedShardIds() {
-    return leaders.keySet();
+  public List<Integer> getLedShardIds() {
+    return Stream.of(leaders).map(leader -> leader.shardId).toList();
   }
 
   /** May be called from any thread. */
@@ -261,11 +283,11 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     }
   }
 
-  /** All threads of a node resume together, so replication handles their batches in one wake-up. */
+  /** All threads of all nodes resume together, so replication handles their batches together. */
   private void pauseReading(long nowMs) {
     // A follower fills no batch, and after a move its hint is on the path of each list.
-    int pauseMs = leaders.isEmpty() ? Math.min(readPauseMs, RELEASE_INTERVAL_MS) : readPauseMs;
-    long resumeMs = nowMs + pauseMs - Math.floorMod(nowMs, pauseMs);
+    int pauseMs = leaders.length == 0 ? Math.min(readPauseMs, RELEASE_INTERVAL_MS) : readPauseMs;
+    long resumeMs = nowMs + pauseMs - Math.floorMod(scheduler.toSharedTime(nowMs), pauseMs);
     isReadPaused = true;
     transport.setReading(false);
     scheduler.scheduleTask(
@@ -282,10 +304,16 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private void handleDatagram(D datagram) {
     meter.recordHandling();
     transport.openDatagram(datagram);
+    transport.releaseDatagram(datagram);
+  }
+
+  private void discardDatagram(D datagram) {
+    observer.onDatagramDiscarded();
+    transport.releaseDatagram(datagram);
   }
 
   private void prefetchMembers(long[] peerIds, int count) {
-    for (ShardLeader leader : leaders.values()) {
+    for (ShardLeader leader : leaders) {
       leader.prefetchMembers(peerIds, count);
     }
   }
@@ -356,7 +384,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   }
 
   private void runIdleTimer() {
-    isIdleTimerRunning = !leaders.isEmpty();
+    isIdleTimerRunning = leaders.length > 0;
     if (isIdleTimerRunning) {
       long nowMs = scheduler.readMs();
       if (nowMs - lastCycleMs >= IDLE_CYCLE_MS) {
@@ -372,7 +400,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private void runCycle(long nowMs) {
     lastCycleMs = nowMs;
     admission.updateAdmission(nowMs);
-    for (ShardLeader leader : leaders.values()) {
+    for (ShardLeader leader : leaders) {
       leader.runCycle(admission.getAdmission(), nowMs);
     }
   }
@@ -380,7 +408,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private void publishLoad(long nowMs) {
     Map<Integer, Double> rates = new HashMap<>();
     int datagramCount = 0;
-    for (ShardLeader leader : leaders.values()) {
+    for (ShardLeader leader : leaders) {
       ShardLeader.ExchangeCounts counts = leader.takeExchangeCounts(nowMs);
       rates.put(leader.shardId, 1_000.0 * counts.exchangeCount() / (nowMs - loadPublishedMs));
       datagramCount += counts.datagramCount();
@@ -389,7 +417,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     meter.recordIdleTime(nowMs);
     load = new ThreadLoad(admission.getUtilization(), Map.copyOf(rates));
     lateShardIds =
-        leaders.values().stream()
+        Stream.of(leaders)
             .filter(leader -> leader.hasLateCommits(nowMs))
             .map(leader -> leader.shardId)
             .toList();

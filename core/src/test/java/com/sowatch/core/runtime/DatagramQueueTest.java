@@ -28,7 +28,7 @@ class DatagramQueueTest {
   private int discardedCount;
   private final DatagramQueue<TestDatagram> queue =
       new DatagramQueue<>(
-          (_, _) -> {}, datagram -> handledIndexes.add(datagram.index()), () -> discardedCount++);
+          (_, _) -> {}, datagram -> handledIndexes.add(datagram.index()), _ -> discardedCount++);
 
   @Test
   void keepsOrderWhileDelayIsShort() {

@@ -10,7 +10,6 @@ import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.lab.network.HostClock;
 import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Reply;
-import com.sowatch.source.net.UdpSocket;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
@@ -145,12 +144,12 @@ final class SimulatedThread implements Scheduler, ClientTransport<SimulatedThrea
     }
   }
 
-  /** Like one turn of Netty's loop: a read, then the tasks that were due. */
+  /** Like one turn of a serving thread: a read, then the tasks that were due. */
   private void runLoop(long nowMs) {
     if (isProcessAlive() && node.isActive(nowMs)) {
       if (isReading && !receiveBuffer.isEmpty()) {
         long receivedMs = readMs();
-        int readCount = Math.min(receiveBuffer.size(), UdpSocket.Capacity.LARGE.getMaxReadCount());
+        int readCount = Math.min(receiveBuffer.size(), ShardRuntime.MAX_READ_COUNT);
         for (int i = 0; i < readCount; i++) {
           runtime.addDatagram(new Request(receiveBuffer.remove(), receivedMs));
         }

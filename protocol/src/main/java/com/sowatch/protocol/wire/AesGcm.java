@@ -17,7 +17,7 @@ final class AesGcm {
 
   private static final String TRANSFORMATION = "AES/GCM/NoPadding";
 
-  /** One for both directions: it skips the key expansion when it gets the same key again. */
+  /** It keeps only the last key's schedule, which a reply shares if it is sealed at once. */
   private final Cipher cipher;
 
   AesGcm() {

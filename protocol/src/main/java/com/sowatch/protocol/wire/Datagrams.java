@@ -29,6 +29,13 @@ public final class Datagrams {
 
   private Datagrams() {}
 
+  /** Returns the unauthenticated peer id of {@code datagram}, or 0 if that is too short. */
+  public static long readClaimedPeerId(ByteBuffer datagram) {
+    return datagram.remaining() < MIN_BYTES
+        ? 0
+        : datagram.getLong(datagram.position() + PEER_ID_OFFSET);
+  }
+
   /** Returns the length to which a request is padded, so that its largest reply is allowed. */
   static int getMinRequestLength(Exchange exchange) {
     if (exchange.purpose() == Purpose.AUDIT) {

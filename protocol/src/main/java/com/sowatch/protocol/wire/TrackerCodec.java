@@ -19,9 +19,19 @@ import com.sowatch.protocol.auth.SessionKeyDeriver;
 import com.sowatch.protocol.auth.Token;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Opens exchanges and seals replies. Not thread-safe. No method consumes its input buffer. */
 public final class TrackerCodec {
+  /** Spares the derivation of a key that this codec's key ring has derived before. */
+  @FunctionalInterface
+  public interface KeyCache {
+    KeyCache EMPTY = token -> null;
+
+    /** Returns null unless all claims of {@code token} are those of the cached key. */
+    @Nullable SessionKey findKey(Token token);
+  }
+
   private final DatagramCipher cipher;
   private final ExchangeFormat exchangeFormat = new ExchangeFormat();
   private final ReplyFormat replyFormat = new ReplyFormat();
@@ -46,7 +56,13 @@ public final class TrackerCodec {
    */
   public AuthenticRequest openRequest(ByteBuffer datagram, long nowEpochSecond)
       throws RejectedException {
-    Credential credential = loadCredential(datagram);
+    return openRequest(datagram, KeyCache.EMPTY, nowEpochSecond);
+  }
+
+  /** The same with cached keys. */
+  public AuthenticRequest openRequest(ByteBuffer datagram, KeyCache keys, long nowEpochSecond)
+      throws RejectedException {
+    Credential credential = loadCredential(datagram, keys);
     DirectBuffer plaintext = cipher.openDatagram(credential.sessionKey());
     credential.token().checkExpiry(nowEpochSecond);
     AccessPass pass;
@@ -113,7 +129,7 @@ public final class TrackerCodec {
   public ByteBuffer sealExpiryNotice(ByteBuffer request) {
     Credential credential;
     try {
-      credential = loadCredential(request);
+      credential = loadCredential(request, KeyCache.EMPTY);
     } catch (RejectedException e) {
       throw new IllegalArgumentException("request was not authentic", e);
     }
@@ -133,13 +149,14 @@ public final class TrackerCodec {
     return new AuthorizedQuery(credential, query);
   }
 
-  private Credential loadCredential(ByteBuffer datagram) throws RejectedException {
+  private Credential loadCredential(ByteBuffer datagram, KeyCache keys) throws RejectedException {
     Token token;
     try {
       token = Token.decode(cipher.loadDatagram(datagram, Datagrams.TO_TRACKER));
     } catch (IllegalArgumentException e) {
       throw RejectedException.fromParseFailure(e);
     }
-    return new Credential(token, deriver.deriveKey(token));
+    SessionKey cachedKey = keys.findKey(token);
+    return new Credential(token, cachedKey == null ? deriver.deriveKey(token) : cachedKey);
   }
 }

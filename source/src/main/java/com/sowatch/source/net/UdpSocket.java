@@ -51,7 +51,7 @@ public final class UdpSocket implements AutoCloseable {
     SMALL(4, 256 << 10),
     /** For a viewer, whose socket also carries pieces. */
     MEDIUM(16, 2 << 20),
-    /** For a tracker or a load generator: covers a garbage collection pause at full load. */
+    /** For a load generator: covers a garbage collection pause at full load. */
     LARGE(64, 16 << 20);
 
     private final int datagramsPerCall;
@@ -106,7 +106,7 @@ public final class UdpSocket implements AutoCloseable {
     return bind(loop, address, capacity, false);
   }
 
-  /** Like {@link #bind}, on a port whose wildcard socket has had {@link #allowAddressReuse}. */
+  /** Like {@link #bind}, on a port that other sockets may share. */
   public static UdpSocket bindShared(EventLoop loop, InetSocketAddress address, Capacity capacity)
       throws IOException {
     return bind(loop, address, capacity, true);
@@ -143,20 +143,10 @@ public final class UdpSocket implements AutoCloseable {
     return socket;
   }
 
-  /** May be called from any thread. */
-  public void allowAddressReuse() {
-    channel.config().setReuseAddress(true);
-  }
-
   /** Call once, from any thread. */
   public void startReceiving(Receiver receiver) {
     channel.pipeline().replace(RECEIVER_NAME, RECEIVER_NAME, new InboundHandler(receiver));
-    setReading(true);
-  }
-
-  /** While reading is off, datagrams wait in the receive buffer and wake no thread. */
-  public void setReading(boolean isReading) {
-    channel.config().setAutoRead(isReading);
+    channel.config().setAutoRead(true);
   }
 
   /** Queues a copy of {@code datagram} until {@link #flush}; returns false if the queue is full. */
@@ -218,11 +208,6 @@ public final class UdpSocket implements AutoCloseable {
   /** May be called from any thread. */
   public InetSocketAddress getLocalAddress() {
     return channel.localAddress();
-  }
-
-  /** Returns the size that the operating system granted. May be called from any thread. */
-  public int getReceiveBufferBytes() {
-    return channel.config().getReceiveBufferSize();
   }
 
   /** Returns the datagrams that Linux dropped at this socket, modulo 2^32; elsewhere, 0. */

@@ -18,13 +18,7 @@ import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.replication.Messenger;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationHost;
-import com.sowatch.source.net.UdpSocket;
 import com.sowatch.source.runtime.MonotonicClock;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.local.LocalIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -32,9 +26,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -55,12 +51,11 @@ public final class DataPlane implements AutoCloseable {
 
   private final NodeState node;
   private final IntFunction<ShardObserver> observers;
-  private final EventLoopGroup loops;
-  private final EventLoopGroup codecLoops;
-  private final EventLoopGroup socketLoops;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("node-requests").daemon().factory());
   private final List<ServingThread> threads = new ArrayList<>();
-  private final List<ServingPort> ports = new ArrayList<>();
-  private AddressMonitor addressMonitor = new AddressMonitor(List.of());
+  private final AtomicBoolean isClosed = new AtomicBoolean();
   private final int nodeId;
   private boolean areNodeRequestsStarted;
   private boolean isReceiving;
@@ -74,15 +69,6 @@ public final class DataPlane implements AutoCloseable {
     this.nodeId = nodeId;
     this.observers = observers;
     node = new NodeState(settings, keyRing);
-    loops = createLoops(settings, "serving", LocalIoHandler.newFactory());
-    codecLoops = createLoops(settings, "codec", LocalIoHandler.newFactory());
-    socketLoops = createLoops(settings, "socket", UdpSocket.createIoHandlerFactory());
-  }
-
-  private static EventLoopGroup createLoops(
-      DataPlaneSettings settings, String name, IoHandlerFactory handlerFactory) {
-    return new MultiThreadIoEventLoopGroup(
-        settings.threadCount(), new DefaultThreadFactory(name), handlerFactory);
   }
 
   /**
@@ -99,9 +85,9 @@ public final class DataPlane implements AutoCloseable {
       InetSocketAddress base = settings.bindAddress();
       for (int i = 0; i < settings.threadCount(); i++) {
         int port = base.getPort() == 0 ? 0 : base.getPort() + i;
-        dataPlane.startThread(new InetSocketAddress(base.getAddress(), port));
+        var address = new InetSocketAddress(base.getAddress(), port);
+        dataPlane.threads.add(ServingThread.start(dataPlane.node, "serving-" + i, address));
       }
-      dataPlane.addressMonitor = new AddressMonitor(dataPlane.ports);
     } catch (IOException | RuntimeException e) {
       dataPlane.close();
       throw e;
@@ -121,7 +107,7 @@ public final class DataPlane implements AutoCloseable {
 
   /** Returns the bound endpoint of each serving thread. */
   public List<Endpoint> getLocalEndpoints() {
-    return ports.stream().map(port -> Endpoint.fromSocketAddress(port.getLocalAddress())).toList();
+    return threads.stream().map(ServingThread::getEndpoint).toList();
   }
 
   /**
@@ -161,7 +147,6 @@ public final class DataPlane implements AutoCloseable {
   /** Sets the advertised endpoints of every node, this one included, for leader hints. */
   public void setNodeEndpoints(Map<Integer, List<Endpoint>> endpointsByNodeId) {
     node.endpointsByNodeId = Map.copyOf(endpointsByNodeId);
-    addressMonitor.setAdvertisedEndpoints(endpointsByNodeId.getOrDefault(nodeId, List.of()));
   }
 
   /** Shards switch within 100 ms, and only to a higher version. */
@@ -267,9 +252,9 @@ public final class DataPlane implements AutoCloseable {
 
   @Override
   public void close() {
-    addressMonitor.close();
-    for (EventLoopGroup group : List.of(loops, codecLoops, socketLoops)) {
-      group.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    if (!isClosed.getAndSet(true)) {
+      timer.shutdownNow();
+      threads.forEach(ServingThread::close);
     }
   }
 
@@ -282,11 +267,6 @@ public final class DataPlane implements AutoCloseable {
       isReceiving = true;
       threads.forEach(ServingThread::startReceiving);
     }
-  }
-
-  private void startThread(InetSocketAddress address) throws IOException {
-    ports.add(new ServingPort(socketLoops.next(), address));
-    threads.add(new ServingThread(node, loops.next(), codecLoops.next(), ports.getLast()));
   }
 
   NodeContext getContext() {
@@ -303,9 +283,9 @@ public final class DataPlane implements AutoCloseable {
     if (!areNodeRequestsStarted) {
       areNodeRequestsStarted = true;
       var reader = new LeaderClockReader(node.replicas, messenger);
-      repeatTask(loops, reader::requestReadings, ClockReadings.INTERVAL_MS);
+      repeatTask(timer, reader::requestReadings, ClockReadings.INTERVAL_MS);
       var relay = new WakeRelay(this, node, messenger);
-      repeatTask(loops, relay::sendRequests, WakeRelay.INTERVAL_MS);
+      repeatTask(timer, relay::sendRequests, WakeRelay.INTERVAL_MS);
     }
   }
 

@@ -51,11 +51,13 @@ final class GrantChecker {
     if (pass == null || pass.viewerId() != request.getCredential().token().peerId()) {
       return NOT_GRANTED;
     }
+    if (sender.hasVerifiedPass(pass)) {
+      return pass.titleId() == demand.titleId() && nowEpochSecond < pass.expiryEpochSecond()
+          ? null
+          : NOT_GRANTED;
+    }
     try {
-      ContentTag tag = signer.verifyPass(pass, demand.titleId(), nowEpochSecond);
-      if (tag != null) {
-        sender.ticketSubject = tag.toTicketSubject();
-      }
+      sender.setVerifiedPass(pass, signer.verifyPass(pass, demand.titleId(), nowEpochSecond));
       return null;
     } catch (RejectedException _) {
       return NOT_GRANTED;

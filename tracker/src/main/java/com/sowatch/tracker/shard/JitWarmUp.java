@@ -27,8 +27,8 @@ import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.protocol.wire.ClientCodec;
 import com.sowatch.protocol.wire.TrackerCodec;
-import com.sowatch.source.net.UdpSocket;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
+import com.sowatch.tracker.udp.LocalEndpoint;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
@@ -58,7 +58,7 @@ final class JitWarmUp {
   private final ShardTable table = new ShardTable();
   private final List<Client> clients =
       IntStream.range(0, CLIENT_COUNT).mapToObj(Client::new).toList();
-  private final UdpSocket socket;
+  private final LocalEndpoint destination;
   private long nowMs;
   private int listCount;
 
@@ -117,11 +117,9 @@ final class JitWarmUp {
     }
   }
 
-  /**
-   * {@code socket} is never written: it only makes the senders of the class that real ones have.
-   */
-  JitWarmUp(UdpSocket socket) {
-    this.socket = socket;
+  /** Nothing is sent from {@code destination}. It only completes the senders. */
+  JitWarmUp(LocalEndpoint destination) {
+    this.destination = destination;
   }
 
   /** Takes about a second of CPU time. Returns the number of lists. */
@@ -164,7 +162,7 @@ final class JitWarmUp {
     }
     Address address = network.getAddress(client.id % network.getGroupCount(), client.id);
     var origin = new Endpoint(address.high(), address.low(), 1);
-    var sender = new DatagramSender(request.getCredential(), origin, socket, datagram.limit());
+    var sender = new DatagramSender(request.getCredential(), keyRing, origin, destination);
     shard.prefetchMembers(new long[] {client.id}, 1);
     Reply reply = shard.handleExchange(sender, request.getExchange(), nowMs);
     if (reply != null) {

@@ -3,6 +3,7 @@ package com.sowatch.tracker.shard;
 import com.sowatch.core.Sender;
 import com.sowatch.core.admission.AdmissionController;
 import com.sowatch.core.runtime.ClientTransport;
+import com.sowatch.core.runtime.ReplyBuffer;
 import com.sowatch.core.runtime.Scheduler;
 import com.sowatch.core.runtime.ShardFunction;
 import com.sowatch.core.runtime.ShardLeader;
@@ -15,59 +16,54 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.source.net.LogThrottle;
-import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
 import com.sowatch.tracker.shard.ClientSender.FutureSender;
-import com.sowatch.tracker.shard.CodecThread.Request;
-import io.netty.channel.EventLoop;
-import java.util.ArrayList;
+import com.sowatch.tracker.udp.BatchSocket;
+import com.sowatch.tracker.udp.LocalEndpoint;
+import com.sowatch.tracker.udp.SocketLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The event loop under one {@link ShardRuntime}. It is the one thread that a shard cannot outgrow,
- * so a {@link CodecThread} and a {@link SocketThread} do all that needs no shard.
+ * The thread and the port under one {@link ShardRuntime}. It receives, opens, decides, seals and
+ * sends, so an exchange never changes threads. See journal/serving-thread.md.
  */
-final class ServingThread implements Scheduler, ClientTransport<Request> {
+final class ServingThread
+    implements Scheduler, ClientTransport<SealedRequest>, SocketLoop.Reader, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServingThread.class);
-
   private static final int MAX_WAITING_CALL_COUNT = 4_096;
 
   /** Linux charges about 1 KB for a datagram; this covers 200,000 a second. */
   private static final int RECEIVED_BYTES_PER_MS = 200_000;
 
   private static final int MIN_RECEIVE_BUFFER_BYTES = 4 << 20;
+  private static final int DROP_COUNT_INTERVAL_MS = 1_000;
   private static final LogThrottle BUFFER_WARNING_THROTTLE = new LogThrottle();
 
-  final ShardRuntime<Request> runtime;
+  final ShardRuntime<SealedRequest> runtime;
   private final NodeState node;
-  private final EventLoop loop;
   private final ServingPort port;
-  private final CodecThread codecThread;
+  private final SocketLoop loop;
+  private final ReplySender replies;
+  private final RequestDispatcher dispatcher;
+  private final SealedRequest.Pool requests = new SealedRequest.Pool();
   private final Semaphore callPermits = new Semaphore(MAX_WAITING_CALL_COUNT);
-  private List<CodecThread.Message> messages = new ArrayList<>();
-  private boolean isReading = true;
-  private boolean isReadRequested = true;
+  private long wallClockOffsetMs;
+  private long dropsCountedMs = MonotonicClock.readMs();
 
-  ServingThread(NodeState node, EventLoop loop, EventLoop codecLoop, ServingPort port) {
+  private ServingThread(NodeState node, String name, ServingPort port) throws IOException {
     this.node = node;
-    this.loop = loop;
     this.port = port;
-    codecThread =
-        new CodecThread(
-            node,
-            task -> executeOn(codecLoop, task),
-            port,
-            read -> execute(() -> handleRead(read)));
-    int bufferBytes = port.getReceiveBufferBytes();
+    int bufferBytes = port.main().getReceiveBufferBytes();
     runtime =
         new ShardRuntime<>(
             node.context,
@@ -76,6 +72,10 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
             bufferBytes / RECEIVED_BYTES_PER_MS,
             node.metrics.addThread(),
             new SplittableRandom());
+    var keys = new ThreadKeys(node);
+    replies = new ReplySender(node, keys);
+    dispatcher = new RequestDispatcher(node, keys, port, replies, runtime);
+    loop = new SocketLoop(name, List.of(port.main(), port.alternate()), this);
     if (bufferBytes < MIN_RECEIVE_BUFFER_BYTES && BUFFER_WARNING_THROTTLE.tryAcquire()) {
       LOGGER.info(
           "The UDP receive buffer has {} bytes; for heavy load, set net.core.rmem_max to 16777216",
@@ -85,31 +85,45 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
 
   // Called from other threads.
 
-  /** Runs {@code task} on the loop. The caller bounds the number of its waiting tasks. */
-  void execute(Runnable task) {
-    executeOn(loop, task);
+  /** Binds {@code address}, which is not read before {@link #startReceiving}. */
+  static ServingThread start(NodeState node, String name, InetSocketAddress address)
+      throws IOException {
+    ServingPort port = ServingPort.bindSockets(address);
+    try {
+      var thread = new ServingThread(node, name, port);
+      thread.loop.start();
+      return thread;
+    } catch (IOException e) {
+      port.close();
+      throw e;
+    }
   }
 
-  private static void executeOn(EventLoop targetLoop, Runnable task) {
+  /** Runs {@code task} on the thread. The caller bounds the number of its waiting tasks. */
+  void execute(Runnable task) {
     try {
-      targetLoop.execute(task);
+      loop.execute(task);
     } catch (RejectedExecutionException e) {
       LOGGER.debug("Dropped a task, because the data plane has closed", e);
     }
   }
 
   void startReceiving() {
-    codecThread.socketThread.startReceiving();
+    execute(() -> loop.setReading(true));
+  }
+
+  Endpoint getEndpoint() {
+    return port.main().getEndpoint();
   }
 
   KeyRing getKeyRing() {
     return node.keyRing;
   }
 
-  /** Blocks the caller, and shares no state with the loop. */
+  /** Blocks the caller, and shares no state with the thread. */
   void warmUpJit() {
     long startMs = readMs();
-    int listCount = new JitWarmUp(port.mainSocket).runExchanges();
+    int listCount = new JitWarmUp(new LocalEndpoint(port.main(), getEndpoint())).runExchanges();
     LOGGER.info("Warmed up with {} synthetic lists in {} ms", listCount, readMs() - startMs);
   }
 
@@ -136,28 +150,22 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
 
   void submitExchange(
       AuthorizedExchange request, Endpoint origin, CompletableFuture<Reply> future) {
-    Exchange exchange = request.getExchange();
     FutureSender sender = new FutureSender(request.getCredential(), origin, future);
-    node.metrics.exchanges.incrementCount(exchange.purpose());
+    Exchange exchange = request.getExchange();
     AdmissionController admission = runtime.getAdmissionController();
     Refusal overloaded = admission.enqueueCall(exchange.purpose(), ThreadLocalRandom.current());
-    if (overloaded != null) {
-      // The catalogue has not been consulted.
-      sendReply(sender, Reply.refuse(exchange, overloaded, null).withStaleCatalogue());
+    if (overloaded == null) {
+      execute(() -> {
+        admission.dequeueCall();
+        dispatcher.dispatchCall(request, sender);
+      });
       return;
     }
-    codecThread.submitGrantCheck(
-        request,
-        sender,
-        () ->
-            execute(() -> {
-              admission.dequeueCall();
-              runtime.submitExchange(sender, exchange);
-            }),
-        refusal -> {
-          admission.dequeueCall();
-          sender.completeReply(refusal);
-        });
+    // The catalogue has not been consulted.
+    Reply refusal = Reply.refuse(exchange, overloaded, null).withStaleCatalogue();
+    node.metrics.exchanges.incrementCount(exchange.purpose());
+    node.metrics.recordReply(refusal);
+    sender.completeReply(refusal);
   }
 
   @Override
@@ -165,67 +173,89 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
     return MonotonicClock.readMs();
   }
 
-  // Called on the loop.
-
-  void handleRead(CodecThread.OpenedRead read) {
-    isReadRequested = false;
-    try {
-      read.requests().forEach(runtime::addDatagram);
-      runtime.finishRead(read.isSocketEmpty());
-    } finally {
-      setReading(isReading);
+  @Override
+  public long toSharedTime(long timeMs) {
+    // The two clocks' milliseconds begin at different instants, which must not shift the ticks.
+    long offsetMs = System.currentTimeMillis() - readMs();
+    if (Math.abs(offsetMs - wallClockOffsetMs) > 1) {
+      wallClockOffsetMs = offsetMs;
     }
+    return timeMs + wallClockOffsetMs;
+  }
+
+  /** Call once. */
+  @Override
+  public void close() {
+    loop.close();
+    port.close();
+  }
+
+  // Called on the thread.
+
+  @Override
+  public void openDatagram(SealedRequest request) {
+    dispatcher.dispatchDatagram(request);
   }
 
   @Override
-  public void openDatagram(Request request) {
-    runtime.handleExchange(request.sender(), request.exchange());
+  public void releaseDatagram(SealedRequest request) {
+    requests.releaseRequest(request);
   }
 
   @Override
-  public void sendReply(Sender recipient, Reply shardReply) {
-    var client = (ClientSender) recipient;
-    Reply reply = node.flagIfPolicyIsStale(shardReply);
-    node.metrics.recordReply(reply);
-    switch (client) {
-      case FutureSender sender -> sender.completeReply(reply);
-      case DatagramSender sender -> messages.add(new CodecThread.ReplyMessage(sender, reply));
-    }
+  public void sendReply(Sender recipient, Reply reply) {
+    replies.sendReply((ClientSender) recipient, reply);
+  }
+
+  @Override
+  public ReplyBuffer createReplyBuffer() {
+    return replies.createBuffer();
   }
 
   @Override
   public void sendNotice(Sender recipient, Notice notice) {
     if (recipient instanceof DatagramSender sender) {
-      node.metrics.noticeCount.increment();
-      messages.add(new CodecThread.NoticeMessage(sender, notice));
+      replies.sendNotice(sender, notice);
     }
   }
 
   @Override
   public void flush() {
-    if (!messages.isEmpty()) {
-      codecThread.sendMessages(messages);
-      messages = new ArrayList<>();
-    }
+    port.flush();
   }
 
   @Override
-  public void setReading(boolean newIsReading) {
-    isReading = newIsReading;
-    if (isReading && !isReadRequested) {
-      isReadRequested = true;
-      codecThread.socketThread.requestRead();
-    }
+  public void setReading(boolean isReading) {
+    loop.setReading(isReading);
   }
 
-  /** Unlike a plain task, one that is scheduled without a delay lets a read go first. */
   @Override
   public void scheduleTask(Runnable task, long delayMs) {
-    loop.schedule(task, delayMs, TimeUnit.MILLISECONDS)
-        .addListener(result -> {
-          if (!result.isSuccess() && !result.isCancelled()) {
-            FatalErrors.reportFailure(result.cause());
-          }
-        });
+    loop.scheduleTask(task, delayMs);
+  }
+
+  @Override
+  public boolean readSocket(BatchSocket socket) {
+    long nowMs = readMs();
+    int readCount = 0;
+    boolean isSocketEmpty = false;
+    while (!isSocketEmpty && readCount < ShardRuntime.MAX_READ_COUNT) {
+      int count = socket.receiveBatch();
+      for (int index = 0; index < count; index++) {
+        runtime.addDatagram(requests.copyDatagram(socket, index, nowMs));
+      }
+      readCount += count;
+      isSocketEmpty = count < socket.getBatchSize();
+    }
+    if (nowMs - dropsCountedMs >= DROP_COUNT_INTERVAL_MS) {
+      dropsCountedMs = nowMs;
+      port.recordDrops(node.metrics);
+    }
+    return isSocketEmpty;
+  }
+
+  @Override
+  public void finishRead(boolean areSocketsEmpty) {
+    runtime.finishRead(areSocketsEmpty);
   }
 }

@@ -45,7 +45,7 @@ final class TestClient implements ReplyListener, AutoCloseable {
 
   TestClient(Credential credential) throws IOException {
     this.credential = credential;
-    // Trackers use epoll where it exists, so this covers the other kind of event loop.
+    // Other clients use epoll where it exists, so this covers the other kind of event loop.
     loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     transport =
         new UdpTrackerTransport(loops.next(), DataPlaneCluster.ANY_LOOPBACK_PORT, credential, this);
