@@ -969,6 +969,13 @@ components:
       properties:
         titles: {type: array, items: {$ref: '#/components/schemas/Registration'}}
         replaced_retention_seconds: {type: [integer, 'null'], description: 'If set, other content replaces a title, which is deleted this much later.'}
+        trees: {type: object, additionalProperties: {$ref: '#/components/schemas/Tree'}, description: 'By manifest digest, for these titles or for earlier ones. With it, titles may be empty.'}
+    Tree:
+      type: object
+      description: The root of a title's block hashes.
+      properties:
+        digest: {type: string}
+        header_bytes: {type: integer}
     TitleRecord:
       type: object
       properties:
@@ -1070,6 +1077,7 @@ components:
         servers: {type: array, items: {$ref: '#/components/schemas/Server'}}
         version: {type: integer}
         served_id: {type: integer, description: 'Of a name with several titles, the last id that a server has had. The name never returns to a lower one.'}
+        tree: {$ref: '#/components/schemas/Tree'}
     Server:
       type: object
       properties:

@@ -3,6 +3,7 @@ package com.sowatch.admin;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.content.TreeRoot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,19 +15,25 @@ import org.jspecify.annotations.Nullable;
  * @param version of the title's {@link TitleRecord}
  * @param servedId if the name has replaced titles, the last of its ids that a server has had. The
  *     name never returns to a lower one
+ * @param tree null if the title has no block hashes
  */
 public record TitleLocation(
     CatalogueEntry entry,
     TrackerDirectory directory,
     List<ServerAddress> servers,
     long version,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer servedId) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer servedId,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TreeRoot tree) {
   public TitleLocation(
       CatalogueEntry entry, TrackerDirectory directory, List<ServerAddress> servers, long version) {
-    this(entry, directory, servers, version, null);
+    this(entry, directory, servers, version, null, null);
   }
 
   public TitleLocation withServedId(@Nullable Integer newServedId) {
-    return new TitleLocation(entry, directory, servers, version, newServedId);
+    return new TitleLocation(entry, directory, servers, version, newServedId, tree);
+  }
+
+  public TitleLocation withTree(@Nullable TreeRoot newTree) {
+    return new TitleLocation(entry, directory, servers, version, servedId, newTree);
   }
 }

@@ -11,6 +11,9 @@ public record Title(int id, long byteCount, int pieceBytes, int pieceDurationMs)
   public static final int MAX_PIECE_BYTES = 16_000_000;
   public static final int MAX_PIECE_DURATION_MS = 3_600_000;
 
+  /** The unit that can be verified alone. Blocks count from the start of their piece. */
+  public static final int BLOCK_BYTES = 16_384;
+
   public Title {
     Arguments.checkRange("id", id, 0, Limits.MAX_TITLE_ID);
     Arguments.checkRange("pieceBytes", pieceBytes, 1, MAX_PIECE_BYTES);

@@ -388,6 +388,8 @@ public final class ContentServer implements AutoCloseable {
             reportState();
           }
         });
+    startTask("repair block hashes", Duration.ofMillis(250), content::repairTrees);
+    startTask("delete unused block hashes", Duration.ofSeconds(15), content::deleteUnusedTrees);
     startTask(
         "confirm the successors of replaced titles",
         CONFIRMATION_INTERVAL,

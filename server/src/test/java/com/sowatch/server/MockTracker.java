@@ -220,6 +220,7 @@ public final class MockTracker implements AutoCloseable {
                 ? List.of()
                 : List.of(new ServerAddress(serverId, address)),
             record.version(),
-            servedId));
+            servedId,
+            null));
   }
 }

@@ -3,6 +3,7 @@ package com.sowatch.cli.media;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.cli.AdminOptions;
+import com.sowatch.cli.ContentOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Title;
@@ -64,12 +65,7 @@ public final class PublishCommand implements Callable<Integer> {
   @Option(names = "--name", description = "The title's name. Default: the name of PATH.")
   @Nullable String name;
 
-  @Option(
-      names = "--content-directory",
-      paramLabel = "DIRECTORY",
-      defaultValue = "${env:SOWATCH_CONTENT_DIRECTORY}",
-      description = "A server's content directory. Default: SOWATCH_CONTENT_DIRECTORY.")
-  @Nullable Path contentDirectory;
+  @Mixin ContentOptions content = new ContentOptions();
 
   @Option(
       names = "--bitrate",
@@ -102,10 +98,7 @@ public final class PublishCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (contentDirectory == null) {
-      throw new IllegalArgumentException(
-          "pass --content-directory or set SOWATCH_CONTENT_DIRECTORY");
-    }
+    Path contentDirectory = content.requireDirectory();
     if (keepHours != null && !replaces) {
       throw new IllegalArgumentException("--keep-hours applies only with --replace");
     }

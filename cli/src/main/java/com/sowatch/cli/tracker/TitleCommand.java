@@ -5,9 +5,11 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SplitRequest;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.cli.AdminOptions;
+import com.sowatch.cli.ContentOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.protocol.Title;
+import com.sowatch.server.publishing.TreePublisher;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -20,8 +22,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Reads the catalogue, deletes titles, and splits titles by hand. */
-@Command(name = "title", description = "List or delete titles, or split one ahead of a premiere.")
+/** Reads the catalogue, deletes titles, adds their block hashes, and splits titles by hand. */
+@Command(
+    name = "title",
+    description = "List, delete or split titles, or add block hashes to earlier ones.")
 public final class TitleCommand {
   /** A catalogue entry with its state: available, withdrawn, replaced or deleted. */
   private record Row(
@@ -76,6 +80,32 @@ public final class TitleCommand {
     try (AdminClient client = admin.createClient()) {
       String path = "/v1/titles/" + AdminClient.encodeText(name);
       printRecords(List.of(client.sendJson("DELETE", path, Map.of(), TitleRecord[].class)), output);
+    }
+  }
+
+  @Command(
+      name = "add-hashes",
+      description = "Give block hashes to titles that lack them, so that they start faster.")
+  int addHashes(
+      @Parameters(paramLabel = "TITLE", arity = "0..*", description = "Default: every title.")
+          @Nullable List<String> names,
+      @Mixin ContentOptions content,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException {
+    try (AdminClient client = admin.createClient()) {
+      List<TreePublisher.Result> results =
+          TreePublisher.addTrees(
+              client, content.requireDirectory(), names == null ? List.of() : names);
+      var table = new TextTable("ID", "NAME", "RESULT");
+      for (TreePublisher.Result result : results) {
+        table.addRow(
+            result.id(),
+            result.name(),
+            result.error() == null ? "added" : "failed: " + result.error());
+      }
+      output.printResult(results, table.toString());
+      return results.stream().allMatch(result -> result.error() == null) ? 0 : 1;
     }
   }
 

@@ -1,5 +1,7 @@
 package com.sowatch.protocol.content;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.ServerAddress;
@@ -19,7 +21,7 @@ final class DocumentCodec {
   private static final JsonMapper MAPPER =
       RecordJson.createMapperBuilder(new EndpointDeserializer())
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .changeDefaultNullHandling(ignored -> JsonSetter.Value.forValueNulls(Nulls.FAIL))
           .addModule(
               new SimpleModule().addDeserializer(ServerAddress.class, new ServerDeserializer()))
           .build();
@@ -30,13 +32,13 @@ final class DocumentCodec {
     return MAPPER.writeValueAsBytes(document);
   }
 
-  /** {@code optionalKeys} are numbers that default to 0. */
+  /** {@code optionalKeys} are those of the {@code OptionalField}s of {@code type}. */
   static <T> T decodeDocument(byte[] json, Class<T> type, String... optionalKeys) {
     try {
       JsonNode tree = MAPPER.readValue(json, JsonNode.class);
       for (String key : optionalKeys) {
         if (tree instanceof ObjectNode object && !object.has(key)) {
-          object.put(key, 0);
+          object.putNull(key);
         }
       }
       // Only the admin API's directory has this key.

@@ -45,7 +45,7 @@ public record FileIndex(List<Track> tracks, List<Entry> files) {
     }
 
     private int getEncodedLength() {
-      return 2 * Integer.BYTES + path.getBytes(UTF_8).length + head.remaining() + 2 * Long.BYTES;
+      return computePathLength(path) + Integer.BYTES + head.remaining() + 2 * Long.BYTES;
     }
   }
 
@@ -63,22 +63,20 @@ public record FileIndex(List<Track> tracks, List<Entry> files) {
 
   public int getEncodedLength() {
     long length =
-        2L * Integer.BYTES
-            + (long) TRACK_BYTES * tracks.size()
+        (long) computeTracksLength(tracks)
+            + Integer.BYTES
             + files.stream().mapToLong(Entry::getEncodedLength).sum();
     Arguments.checkRange("the length of the file index", length, 0, MAX_ENCODED_BYTES);
     return (int) length;
   }
 
   public byte[] encode() {
-    ByteBuffer output = ByteBuffer.allocate(getEncodedLength()).putInt(tracks.size());
-    for (Track track : tracks) {
-      output.putInt(track.firstPiece()).putInt(track.endPiece()).putInt(track.pieceDurationMs());
-    }
+    ByteBuffer output = ByteBuffer.allocate(getEncodedLength());
+    encodeTracks(tracks, output);
     output.putInt(files.size());
     for (Entry file : files) {
-      byte[] path = file.path.getBytes(UTF_8);
-      output.putInt(path.length).put(path).putInt(file.head.remaining()).put(file.head());
+      encodePath(file.path, output);
+      output.putInt(file.head.remaining()).put(file.head());
       output.putLong(file.tailOffset).putLong(file.tailLength);
     }
     return output.array();
@@ -89,8 +87,9 @@ public record FileIndex(List<Track> tracks, List<Entry> files) {
       List<Track> tracks = decodeTracks(input);
       List<Entry> files = new ArrayList<>();
       for (int count = input.getInt(); count > 0; count--) {
-        String path = UTF_8.decode(readBytes(input)).toString();
-        files.add(new Entry(path, readBytes(input), input.getLong(), input.getLong()));
+        String path = decodePath(input);
+        files.add(
+            new Entry(path, takeBytes(input, input.getInt()), input.getLong(), input.getLong()));
       }
       return new FileIndex(tracks, files);
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
@@ -106,8 +105,31 @@ public record FileIndex(List<Track> tracks, List<Entry> files) {
     return tracks;
   }
 
-  private static ByteBuffer readBytes(ByteBuffer input) {
-    int length = input.getInt();
+  static int computeTracksLength(List<Track> tracks) {
+    return Integer.BYTES + TRACK_BYTES * tracks.size();
+  }
+
+  static void encodeTracks(List<Track> tracks, ByteBuffer output) {
+    output.putInt(tracks.size());
+    for (Track track : tracks) {
+      output.putInt(track.firstPiece()).putInt(track.endPiece()).putInt(track.pieceDurationMs());
+    }
+  }
+
+  static int computePathLength(String path) {
+    return Integer.BYTES + path.getBytes(UTF_8).length;
+  }
+
+  static void encodePath(String path, ByteBuffer output) {
+    byte[] bytes = path.getBytes(UTF_8);
+    output.putInt(bytes.length).put(bytes);
+  }
+
+  static String decodePath(ByteBuffer input) {
+    return UTF_8.decode(takeBytes(input, input.getInt())).toString();
+  }
+
+  static ByteBuffer takeBytes(ByteBuffer input, int length) {
     ByteBuffer bytes = input.slice(input.position(), length);
     input.position(input.position() + length);
     return bytes;

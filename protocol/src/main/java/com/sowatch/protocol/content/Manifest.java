@@ -7,6 +7,10 @@ import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Track;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -14,13 +18,16 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The SHA-256 of every piece of a title and, from version 2, its {@link FileIndex}. Immutable. The
  * digest, which is the SHA-256 of the encoding, identifies the content. A single file keeps version
  * 1, and so its digest. Passes, tickets and caches are bound to the digest, so further hashes of a
- * registered title belong in another document. docs/pieces.md has the encoding.
+ * registered title are in another document, its tree; see {@link TreeHeader}. docs/pieces.md has
+ * the encoding.
  */
 public final class Manifest {
   public static final int HASH_BYTES = 32;
@@ -37,6 +44,7 @@ public final class Manifest {
   private final byte[] encoding;
   private final Layout layout;
   private final String digest;
+  private volatile byte @Nullable [] compressedEncoding;
 
   /**
    * What a manifest's header says.
@@ -126,12 +134,25 @@ public final class Manifest {
     return new Manifest(encoding.clone());
   }
 
+  /** As {@link #decode}, for the result of {@link #compressEncoding}. */
+  public static Manifest decompress(byte[] compressed, int maxLength) {
+    try (var input = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+      return new Manifest(input.readNBytes(maxLength));
+    } catch (IOException e) {
+      throw new IllegalArgumentException("the manifest is not valid gzip: " + e.getMessage(), e);
+    }
+  }
+
   /** Returns the SHA-256 of the remaining bytes, without consuming them. */
   public static byte[] hashBytes(ByteBuffer bytes) {
+    MessageDigest sha256 = createSha256();
+    sha256.update(bytes.duplicate());
+    return sha256.digest();
+  }
+
+  static MessageDigest createSha256() {
     try {
-      MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
-      sha256.update(bytes.duplicate());
-      return sha256.digest();
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }
@@ -139,9 +160,13 @@ public final class Manifest {
 
   /** Throws {@link IllegalArgumentException} unless {@code text} has the form of a digest. */
   public static void checkDigest(String text) {
-    if (!DIGEST_PATTERN.matcher(text).matches()) {
+    if (!isDigest(text)) {
       throw new IllegalArgumentException("manifestDigest is not 64 lowercase hexadecimal digits");
     }
+  }
+
+  public static boolean isDigest(String text) {
+    return DIGEST_PATTERN.matcher(text).matches();
   }
 
   /** Returns whether the remaining bytes of {@code bytes} are exactly the piece. */
@@ -167,9 +192,29 @@ public final class Manifest {
     return ByteBuffer.wrap(encoding).asReadOnlyBuffer();
   }
 
+  /** Returns the encoding in gzip, which shrinks a file index to about a fifth. It is kept. */
+  public ByteBuffer compressEncoding() {
+    byte[] compressed = compressedEncoding;
+    if (compressed == null) {
+      var output = new ByteArrayOutputStream();
+      try (var gzip = new GZIPOutputStream(output)) {
+        gzip.write(encoding);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      compressed = output.toByteArray();
+      compressedEncoding = compressed;
+    }
+    return ByteBuffer.wrap(compressed).asReadOnlyBuffer();
+  }
+
   /** Returns the digest as 64 lowercase hexadecimal digits. */
   public String getDigest() {
     return digest;
+  }
+
+  public Layout getLayout() {
+    return layout;
   }
 
   public long getByteCount() {

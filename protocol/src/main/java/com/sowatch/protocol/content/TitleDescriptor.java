@@ -1,8 +1,8 @@
 package com.sowatch.protocol.content;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.OptionalField;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
@@ -10,6 +10,7 @@ import com.sowatch.protocol.wire.ExchangeJson;
 import java.net.URI;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a viewer needs to start a title. The account service issues it.
@@ -21,6 +22,7 @@ import java.util.regex.Pattern;
  * @param joinDelayMs unless 0, the title's shard is overloaded: a viewer that has not joined it
  *     uses servers, and asks for a new descriptor after this time
  * @param stateVersion unless 0, the version of a catalogue record in which the title is available
+ * @param tree the root of trust for parts of pieces; null if the title has no block hashes
  */
 public record TitleDescriptor(
     String name,
@@ -30,8 +32,9 @@ public record TitleDescriptor(
     List<URI> exchangeUrls,
     List<ServerAddress> servers,
     String accessPass,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int joinDelayMs,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stateVersion) {
+    @OptionalField(omitsDefault = true) int joinDelayMs,
+    @OptionalField(omitsDefault = true) long stateVersion,
+    @OptionalField(omitsDefault = true) @Nullable TreeRoot tree) {
   private static final Pattern PASS_PATTERN = Pattern.compile("[A-Za-z0-9_-]{1,256}");
 
   public TitleDescriptor {
@@ -45,7 +48,31 @@ public record TitleDescriptor(
     }
   }
 
-  /** Creates a descriptor that overrules no tracker's withdrawal. */
+  /** Creates a descriptor of a title without block hashes. */
+  public TitleDescriptor(
+      String name,
+      Title title,
+      String manifestDigest,
+      TrackerDirectory trackers,
+      List<URI> exchangeUrls,
+      List<ServerAddress> servers,
+      String accessPass,
+      int joinDelayMs,
+      long stateVersion) {
+    this(
+        name,
+        title,
+        manifestDigest,
+        trackers,
+        exchangeUrls,
+        servers,
+        accessPass,
+        joinDelayMs,
+        stateVersion,
+        null);
+  }
+
+  /** Creates a descriptor that has no tree, and overrules no tracker's withdrawal. */
   public TitleDescriptor(
       String name,
       Title title,
@@ -55,7 +82,17 @@ public record TitleDescriptor(
       List<ServerAddress> servers,
       String accessPass,
       int joinDelayMs) {
-    this(name, title, manifestDigest, trackers, exchangeUrls, servers, accessPass, joinDelayMs, 0);
+    this(
+        name,
+        title,
+        manifestDigest,
+        trackers,
+        exchangeUrls,
+        servers,
+        accessPass,
+        joinDelayMs,
+        0,
+        null);
   }
 
   /** Creates a descriptor that lets its viewer join at once. */
@@ -73,7 +110,7 @@ public record TitleDescriptor(
   /** Throws {@link IllegalArgumentException} if {@code json} is malformed. */
   public static TitleDescriptor fromJson(byte[] json) {
     return DocumentCodec.decodeDocument(
-        json, TitleDescriptor.class, "join_delay_ms", "state_version");
+        json, TitleDescriptor.class, "join_delay_ms", "state_version", "tree");
   }
 
   public byte[] toJson() {
@@ -96,14 +133,24 @@ public record TitleDescriptor(
         reachable.isEmpty() ? servers : reachable,
         accessPass,
         joinDelayMs,
-        stateVersion);
+        stateVersion,
+        tree);
   }
 
   /** Returns whether {@code manifest} is this title's. */
   public boolean matchesManifest(Manifest manifest) {
-    return manifest.getDigest().equals(manifestDigest)
-        && manifest.getByteCount() == title.byteCount()
-        && manifest.getPieceBytes() == title.pieceBytes();
+    return matchesContent(manifest.getDigest(), manifest.getLayout());
+  }
+
+  /** Returns whether {@code header} is of this title's manifest. */
+  public boolean matchesTree(TreeHeader header) {
+    return matchesContent(header.manifestDigest(), header.layout());
+  }
+
+  private boolean matchesContent(String digest, Manifest.Layout layout) {
+    return digest.equals(manifestDigest)
+        && layout.byteCount() == title.byteCount()
+        && layout.pieceBytes() == title.pieceBytes();
   }
 
   @Override

@@ -45,6 +45,18 @@ class TitleDescriptorTest {
     assertThat(TitleDescriptor.fromJson(JSON.getBytes(UTF_8)).joinDelayMs()).isZero();
   }
 
+  @Test
+  void treeIsOptional() {
+    String tree = "\"tree\":{\"digest\":\"%s\",\"header_bytes\":108}".formatted("1".repeat(64));
+    String json = JSON.replace("V0\"}", "V0\"," + tree + "}");
+
+    TitleDescriptor descriptor = TitleDescriptor.fromJson(json.getBytes(UTF_8));
+
+    assertThat(descriptor.tree()).isEqualTo(new TreeRoot("1".repeat(64), 108));
+    assertThat(new String(descriptor.toJson(), UTF_8)).isEqualTo(json);
+    assertThat(TitleDescriptor.fromJson(JSON.getBytes(UTF_8)).tree()).isNull();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

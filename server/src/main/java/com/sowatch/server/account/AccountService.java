@@ -252,7 +252,8 @@ public final class AccountService implements AutoCloseable {
                 location.directory().findShard(entry.title().id(), 0),
                 ThreadLocalRandom.current(),
                 MonotonicClock.readMs()),
-            findStateVersion(location));
+            findStateVersion(location),
+            location.tree());
     sendSecret(call, descriptor.selectFamily(parseFamily(call, address)).toJson());
   }
 

@@ -69,15 +69,6 @@ final class LocationCache implements AutoCloseable {
 
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
-  /**
-   * The mean interval between queries for one title. A query runs on the serving thread of the
-   * title's shard, so a crowd's further viewers get the latest answer for another viewer.
-   */
-  private static final int QUERY_INTERVAL_MS = 5;
-
-  /** Below the mean rate, a burst of this many queries passes. */
-  private static final int MAX_QUERY_BURST = 20;
-
   /** An answer without servers is shared for this long. */
   private static final int POLL_INTERVAL_MS = 200;
 
@@ -93,16 +84,6 @@ final class LocationCache implements AutoCloseable {
 
   /** Saving takes at most this fraction of one core. */
   private static final int SAVE_TIME_DIVISOR = 20;
-
-  private record CachedTitle(
-      CatalogueEntry entry, TitleServers servers, long version, AtomicLong nextQueryMs) {
-    boolean tryAcquireQuery(long nowMs) {
-      long earliestMs = nowMs - (MAX_QUERY_BURST - 1) * QUERY_INTERVAL_MS;
-      long dueMs = nextQueryMs.get();
-      return dueMs <= nowMs
-          && nextQueryMs.compareAndSet(dueMs, Math.max(dueMs, earliestMs) + QUERY_INTERVAL_MS);
-    }
-  }
 
   /** The servers before a withdrawal. They are usable for {@code version} from {@code usableMs}. */
   private record FormerServers(TitleServers servers, long version, long usableMs) {
@@ -361,7 +342,8 @@ final class LocationCache implements AutoCloseable {
         Objects.requireNonNull(directory),
         cached.servers().listServers(this::findLatestAddress, timeMs),
         cached.version(),
-        servedIds.get(cached.entry()));
+        servedIds.get(cached.entry()),
+        cached.tree());
   }
 
   private ServerAddress findLatestAddress(ServerAddress server) {
@@ -508,7 +490,12 @@ final class LocationCache implements AutoCloseable {
                     : new FormerServers(known.servers(), location.version(), nowMs + UNDO_HOLD_MS));
     return former == null || former.version() != location.version() || nowMs < former.usableMs()
         ? null
-        : new CachedTitle(location.entry(), former.servers(), location.version(), new AtomicLong());
+        : new CachedTitle(
+            location.entry(),
+            former.servers(),
+            location.version(),
+            location.tree(),
+            new AtomicLong());
   }
 
   private void storeLocation(String name, TitleLocation location) {
@@ -545,9 +532,11 @@ final class LocationCache implements AutoCloseable {
                       ? new TitleServers(servers, clockMs.getAsLong())
                       : old.servers().mergeAnswer(servers, clockMs.getAsLong()),
                   location.version(),
+                  location.tree(),
                   old == null ? new AtomicLong() : old.nextQueryMs()));
     }
     if (hasNewAddress
+        || (previous != null && !Objects.equals(previous.tree(), location.tree()))
         || !location.directory().equals(previousDirectory)
         || !new HashSet<>(previous == null ? List.of() : previous.servers().named())
             .containsAll(servers)) {

@@ -5,6 +5,7 @@ import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.server.catalogue.StoredCopy;
 import java.nio.file.Path;
@@ -28,7 +29,8 @@ final class LocationFile {
       CatalogueEntry entry,
       long version,
       List<Integer> serverIndexes,
-      @Nullable Integer servedId) {}
+      @Nullable Integer servedId,
+      @Nullable TreeRoot tree) {}
 
   private final StoredCopy<Content> copy;
 
@@ -50,7 +52,12 @@ final class LocationFile {
             title.serverIndexes().stream().map(content.servers()::get).toList();
         locations.add(
             new TitleLocation(
-                title.entry(), content.directory(), servers, title.version(), title.servedId()));
+                title.entry(),
+                content.directory(),
+                servers,
+                title.version(),
+                title.servedId(),
+                title.tree()));
       }
     }
     return locations;
@@ -79,6 +86,7 @@ final class LocationFile {
             .flatMap(servers -> servers.stream().limit(MAX_SERVER_COUNT_PER_TITLE))
             .map(server -> indexes.computeIfAbsent(server, _ -> indexes.size()))
             .toList(),
-        location.servedId());
+        location.servedId(),
+        location.tree());
   }
 }

@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
@@ -31,6 +32,7 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,6 +100,7 @@ public final class ContentDirectory implements PieceStore {
 
   private final Path directory;
   private final Executor verifier;
+  private final TreeStore trees;
   private final IntFunction<@Nullable String> expectedDigests;
   private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
 
@@ -157,6 +160,7 @@ public final class ContentDirectory implements PieceStore {
     this.clock = clock;
     this.directory = directory;
     this.verifier = verifier;
+    trees = new TreeStore(directory);
     this.expectedDigests = expectedDigests;
   }
 
@@ -292,6 +296,31 @@ public final class ContentDirectory implements PieceStore {
     return null;
   }
 
+  @Override
+  public @Nullable StoredTree findTree(int titleId) {
+    Entry entry = entries.get(titleId);
+    String digest = entry == null ? null : entry.version().digest();
+    return entry == null || entry.file() == null || digest == null || isMismatched(titleId, entry)
+        ? null
+        : trees.findTree(entry.file(), digest);
+  }
+
+  /** See {@link TreeStore#repairTrees}. */
+  public void repairTrees() {
+    trees.repairTrees();
+  }
+
+  /** See {@link TreeStore#deleteUnusedTrees}. Calls must be further apart than scans. */
+  public void deleteUnusedTrees() throws IOException {
+    if (hasCompletedScan && !isScanOverdue()) {
+      trees.deleteUnusedTrees(
+          entries.values().stream()
+              .map(entry -> entry.version().digest())
+              .filter(Objects::nonNull)
+              .collect(Collectors.toSet()));
+    }
+  }
+
   /** The catalogue's digest comes first, since nothing of a file that differs is served. */
   @Override
   public @Nullable String findDigest(int titleId) {
@@ -406,9 +435,12 @@ public final class ContentDirectory implements PieceStore {
         int pieceCount = file.layout().getPieceCount();
         State state =
             file.isSealed() && failedPiece >= pieceCount ? State.INTACT : State.UNVERIFIED;
-        var entry =
-            new Entry(new FileVersion(stamp, file.readDigest()), file, state, Long.MAX_VALUE);
+        String digest = file.readDigest();
+        var entry = new Entry(new FileVersion(stamp, digest), file, state, Long.MAX_VALUE);
         entries.put(titleId, entry);
+        if (hasCompletedScan && known == null && file.isSealed()) {
+          trees.requestCheck(file, digest);
+        }
         if (!file.isSealed()) {
           scheduleVerification(new Verification(titleId, entry, file, 0, pieceCount));
         } else if (state == State.UNVERIFIED) {

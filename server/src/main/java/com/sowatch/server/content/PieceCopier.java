@@ -29,13 +29,15 @@ public final class PieceCopier {
 
   private final Manifest.Layout layout;
   private final @Nullable FileChannel output;
+  private final @Nullable StagedTree tree;
   private final NavigableMap<Long, Extent> extentsByEnd = new TreeMap<>();
   private final ByteBuffer hashes;
 
   /** A shared counter keeps the reads nearly sequential. */
   private final AtomicInteger nextPiece = new AtomicInteger();
 
-  private PieceCopier(TitleSource source, @Nullable FileChannel output) {
+  private PieceCopier(TitleSource source, @Nullable FileChannel output, @Nullable StagedTree tree) {
+    this.tree = tree;
     this.output = output;
     layout = source.layout();
     source.extents().forEach(extent -> extentsByEnd.put(extent.getTitleEnd(), extent));
@@ -44,11 +46,13 @@ public final class PieceCopier {
 
   /** Only hashes the content. */
   public static Manifest computeManifest(TitleSource source) throws IOException {
-    return copyPieces(source, null);
+    return copyPieces(source, null, null);
   }
 
-  static Manifest copyPieces(TitleSource source, @Nullable FileChannel output) throws IOException {
-    var copier = new PieceCopier(source, output);
+  static Manifest copyPieces(
+      TitleSource source, @Nullable FileChannel output, @Nullable StagedTree tree)
+      throws IOException {
+    var copier = new PieceCopier(source, output, tree);
     Manifest.Layout layout = source.layout();
     try {
       IntStream.range(0, Math.min(MAX_THREAD_COUNT, layout.getPieceCount()))
@@ -88,6 +92,9 @@ public final class PieceCopier {
     long offset = (long) piece * layout.pieceBytes();
     readContent(offset, buffer);
     hashes.put(piece * Manifest.HASH_BYTES, Manifest.hashBytes(buffer));
+    if (tree != null) {
+      tree.addPiece(piece, buffer);
+    }
     if (output == null) {
       return;
     }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.server.media.TitleSource;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -23,11 +24,16 @@ public final class StagedTitle implements AutoCloseable {
   private final Path contentDirectory;
   private final Path stagingPath;
   private final Manifest manifest;
+  private final StagedTree tree;
+  private final TreeRoot treeRoot;
 
-  private StagedTitle(Path contentDirectory, Path stagingPath, Manifest manifest) {
+  private StagedTitle(Path contentDirectory, Path stagingPath, Manifest manifest, StagedTree tree)
+      throws IOException {
     this.contentDirectory = contentDirectory;
     this.stagingPath = stagingPath;
     this.manifest = manifest;
+    this.tree = tree;
+    treeRoot = tree.finishTree(manifest.getDigest());
   }
 
   /**
@@ -38,19 +44,22 @@ public final class StagedTitle implements AutoCloseable {
     Files.createDirectories(contentDirectory);
     Path stagingPath = contentDirectory.resolve(prefix + UUID.randomUUID() + ".staging");
     stagingPath.toFile().deleteOnExit();
+    var tree = new StagedTree(contentDirectory, prefix, source.layout(), source.index());
     try (FileChannel output = FileChannel.open(stagingPath, CREATE_NEW, WRITE)) {
-      Manifest manifest = PieceCopier.copyPieces(source, output);
+      Manifest manifest = PieceCopier.copyPieces(source, output, tree);
       TitleFile.sealFile(stagingPath, output, manifest);
       inheritOwner(stagingPath, contentDirectory);
-      return new StagedTitle(contentDirectory, stagingPath, manifest);
+      return new StagedTitle(contentDirectory, stagingPath, manifest, tree);
     } catch (IOException | RuntimeException e) {
-      Files.deleteIfExists(stagingPath);
+      try (tree) {
+        Files.deleteIfExists(stagingPath);
+      }
       throw e;
     }
   }
 
   /** A restrictive umask would hide the file from a server that runs as the directory's owner. */
-  private static void inheritOwner(Path file, Path directory) {
+  static void inheritOwner(Path file, Path directory) {
     var view =
         Files.getFileAttributeView(file, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
     try {
@@ -79,6 +88,10 @@ public final class StagedTitle implements AutoCloseable {
     return manifest;
   }
 
+  public TreeRoot getTreeRoot() {
+    return treeRoot;
+  }
+
   /**
    * Atomically makes this the directory's copy of the title. It replaces an earlier copy of the
    * same content, which repairs a damaged one, but never other content that is intact. The caller
@@ -93,11 +106,14 @@ public final class StagedTitle implements AutoCloseable {
               + " holds other content, from another cluster or a lost catalogue; check --trackers,"
               + " or move that file away, and publish again");
     }
+    tree.commitTree(manifest.getDigest());
     target.replaceFile(stagingPath, match);
   }
 
   @Override
   public void close() throws IOException {
-    Files.deleteIfExists(stagingPath);
+    try (tree) {
+      Files.deleteIfExists(stagingPath);
+    }
   }
 }

@@ -11,6 +11,7 @@ import com.sowatch.admin.TitleRegistration;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.protocol.io.FileMoves;
 import com.sowatch.server.catalogue.CatalogueFile;
 import com.sowatch.server.content.PieceCopier;
@@ -354,6 +355,7 @@ public final class Publisher {
    */
   private Map<String, CatalogueEntry> registerTitles(List<Prepared> batch) throws IOException {
     List<TitleRegistration> registrations = new ArrayList<>();
+    Map<String, TreeRoot> trees = new HashMap<>();
     boolean isRequired = isLookupStale;
     for (Prepared title : batch) {
       CatalogueEntry existing = entriesByName.get(title.request.name());
@@ -364,6 +366,9 @@ public final class Publisher {
         isRequired = true;
       }
       registrations.add(title.registration);
+      if (title.staged != null) {
+        trees.put(title.registration.manifestDigest(), title.staged.getTreeRoot());
+      }
     }
     if (isRequired && !hasReservedIds) {
       reserveStoredIds();
@@ -374,7 +379,7 @@ public final class Publisher {
       Integer seconds = replacedRetention == null ? null : (int) replacedRetention.toSeconds();
       try {
         List<CatalogueEntry> results =
-            admin.registerTitles(new RegistrationBatch(registrations, seconds));
+            admin.registerTitles(new RegistrationBatch(registrations, seconds, trees));
         for (int index = 0; index < results.size(); index++) {
           entries.put(registrations.get(index).name(), results.get(index));
         }

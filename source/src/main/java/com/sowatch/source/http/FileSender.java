@@ -8,7 +8,9 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -44,6 +46,18 @@ final class FileSender {
 
   long getSentBytes() {
     return sentBytes;
+  }
+
+  /** Opens {@code path}, and brings the first chunk of a body into the page cache. It blocks. */
+  static FileChannel openCachedFile(Path path, long offset, long length) throws IOException {
+    FileChannel file = FileChannel.open(path);
+    try {
+      FileIo.readFully(file, offset, ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, length)));
+      return file;
+    } catch (IOException e) {
+      closeFile(file);
+      throw e;
+    }
   }
 
   static void closeFile(FileChannel file) {

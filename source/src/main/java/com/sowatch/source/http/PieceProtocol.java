@@ -21,9 +21,9 @@ public final class PieceProtocol {
   public static final String TICKET_PREFIX = "Sowatch-Ticket ";
   public static final String PASS_PREFIX = "Sowatch-Pass ";
 
-  /** Group 1 is the title id; group 2 is the piece index, or null for the manifest. */
+  /** Group 1 is the title id; group 2 is the piece index, or else group 3 names the document. */
   static final Pattern PATH_PATTERN =
-      Pattern.compile("/v1/titles/([0-9]{1,7})/(?:manifest|pieces/([0-9]{1,7}))");
+      Pattern.compile("/v1/titles/([0-9]{1,7})/(?:pieces/([0-9]{1,7})|(manifest|tree))");
 
   private PieceProtocol() {}
 
@@ -33,5 +33,9 @@ public final class PieceProtocol {
 
   public static String formatManifestPath(int titleId) {
     return "/v1/titles/" + titleId + "/manifest";
+  }
+
+  public static String formatTreePath(int titleId) {
+    return "/v1/titles/" + titleId + "/tree";
   }
 }

@@ -19,6 +19,8 @@ import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -111,7 +113,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     }
     Matcher path = PieceProtocol.PATH_PATTERN.matcher(request.uri());
     if (!path.matches()) {
-      throw new RefusedException(404, "the path names no piece or manifest");
+      throw new RefusedException(404, "the path names no piece, manifest or tree");
     }
     if (!request.method().equals(HttpMethod.GET)) {
       throw new RefusedException(405, "the method is not GET");
@@ -123,7 +125,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     server.admission().checkContent(requester, server.store().findDigest(titleId));
     TitleStatus titleStatus = server.admission().checkAvailability(titleId);
     if (path.group(2) == null) {
-      sendManifest(titleId, requester.ticket());
+      sendDocument(titleId, path.group(3), requester.ticket(), request.headers());
       return;
     }
     StoredPiece piece = server.store().findPiece(titleId, Integer.parseInt(path.group(2)));
@@ -133,8 +135,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     ByteRange range =
         ByteRange.parseHeader(request.headers().get(HttpHeaderNames.RANGE), piece.length());
     if (!range.isSatisfiable()) {
-      var unused = channel.write(buildRangeResponse(range));
-      finishResponse(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
+      sendUnsatisfiable(range);
       return;
     }
     Upload admitted = new Upload(titleId, piece, range);
@@ -147,36 +148,90 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     server.diskExecutor().execute(new TitleRead(titleId, admitted::openFile));
   }
 
-  private void sendManifest(int titleId, @Nullable Ticket ticket) throws RefusedException {
+  /** The manifest and the tree take no slot. They have the title's keys, so no ticket gets them. */
+  private void sendDocument(int titleId, String name, @Nullable Ticket ticket, HttpHeaders headers)
+      throws RefusedException {
     if (ticket != null) {
-      throw server.admission().refuseUnauthorized("a manifest needs an access pass");
+      throw server.admission().refuseUnauthorized("a " + name + " needs an access pass");
     }
     setTimer(this::closeChannel, Timing.LEASE_MS);
     hasManifestPermit = server.limiter().manifestPermits.tryAcquire();
     if (hasManifestPermit) {
       addUploadCount(1);
     }
-    server
-        .diskExecutor()
-        .execute(
-            new TitleRead(
-                titleId,
-                () -> {
-                  Manifest manifest =
-                      channel.isActive() ? server.store().findManifest(titleId) : null;
-                  channel
-                      .eventLoop()
-                      .execute(() -> {
-                        if (manifest == null) {
-                          sendError(404, "the title is not held");
-                        } else {
-                          ByteBuffer encoding = manifest.getEncoding();
-                          var unused =
-                              channel.write(createResponse(200, BINARY_TYPE, encoding.remaining()));
-                          sendManifestChunk(encoding);
-                        }
-                      });
-                }));
+    String range = headers.get(HttpHeaderNames.RANGE);
+    boolean isCompressed =
+        headers.containsValue(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.GZIP, true);
+    Runnable reader =
+        () -> {
+          if (channel.isActive()) {
+            channel
+                .eventLoop()
+                .execute(
+                    name.equals("tree")
+                        ? openTree(titleId, range)
+                        : loadManifest(titleId, isCompressed));
+          }
+        };
+    server.diskExecutor().execute(new TitleRead(titleId, reader));
+  }
+
+  /** Runs on the disk executor, and returns what sends the response. */
+  private Runnable loadManifest(int titleId, boolean isCompressed) {
+    Manifest manifest = server.store().findManifest(titleId);
+    if (manifest == null) {
+      return () -> sendError(404, "the title is not held");
+    }
+    // Hashes alone do not compress.
+    boolean isGzip = isCompressed && manifest.getLayout().indexBytes() > 0;
+    ByteBuffer body = isGzip ? manifest.compressEncoding() : manifest.getEncoding();
+    return () -> {
+      HttpResponse response = createResponse(200, BINARY_TYPE, body.remaining());
+      if (isGzip) {
+        response.headers().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+      }
+      var unused = channel.write(response);
+      sendManifestChunk(body);
+    };
+  }
+
+  /** As {@link #loadManifest}. It reads the first chunk, so that the event loop finds it cached. */
+  private Runnable openTree(int titleId, @Nullable String rangeHeader) {
+    PieceStore.StoredTree tree = server.store().findTree(titleId);
+    if (tree == null) {
+      return () -> sendError(404, "the title has no block hashes here");
+    }
+    ByteRange range = ByteRange.parseHeader(rangeHeader, tree.byteCount());
+    if (!range.isSatisfiable()) {
+      return () -> sendUnsatisfiable(range);
+    }
+    FileChannel file;
+    try {
+      file = FileSender.openCachedFile(tree.path(), range.offset(), range.length());
+    } catch (IOException e) {
+      LOGGER.debug("Cannot read {}", tree.path(), e);
+      return () -> sendError(500, "the tree cannot be read");
+    }
+    return () -> {
+      var sender = new FileSender(channel, file, range.offset(), range.length());
+      watchProgress(sender, -1);
+      var unused = channel.write(buildRangeResponse(range));
+      finishResponse(sender.sendBody());
+    };
+  }
+
+  private void watchProgress(FileSender sender, long checkedBytes) {
+    long sentBytes = sender.getSentBytes();
+    if (sentBytes == checkedBytes) {
+      closeChannel();
+    } else {
+      setTimer(() -> watchProgress(sender, sentBytes), Timing.LEASE_MS);
+    }
+  }
+
+  private void sendUnsatisfiable(ByteRange range) {
+    var unused = channel.write(buildRangeResponse(range));
+    finishResponse(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
   }
 
   /** Each chunk has its own timeout, since a large manifest can take minutes on a slow link. */

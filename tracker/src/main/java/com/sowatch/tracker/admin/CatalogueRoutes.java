@@ -14,6 +14,7 @@ import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlPlane;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -79,7 +81,7 @@ public final class CatalogueRoutes {
   private CatalogueEntry registerTitle(HttpCall call, WriteGuard guard)
       throws IOException, InterruptedException {
     TitleRegistration registration = call.readJson(TitleRegistration.class);
-    CatalogueEntry entry = registerTitles(guard, List.of(registration), null).getFirst();
+    CatalogueEntry entry = registerTitles(guard, List.of(registration), null, Map.of()).getFirst();
     if (!entry.equals(registration.withName(entry.name()).createEntry(entry.title().id()))) {
       throw new HttpError(
           409, "title \"" + entry.name() + "\" is registered with other content; use a new name");
@@ -92,14 +94,17 @@ public final class CatalogueRoutes {
     RegistrationBatch batch = call.readJson(RegistrationBatch.class);
     Integer seconds = batch.replacedRetentionSeconds();
     return registerTitles(
-        guard, batch.titles(), seconds == null ? null : Duration.ofSeconds(seconds));
+        guard, batch.titles(), seconds == null ? null : Duration.ofSeconds(seconds), batch.trees());
   }
 
   private List<CatalogueEntry> registerTitles(
-      WriteGuard guard, List<TitleRegistration> registrations, @Nullable Duration retention)
+      WriteGuard guard,
+      List<TitleRegistration> registrations,
+      @Nullable Duration retention,
+      Map<String, TreeRoot> trees)
       throws InterruptedException {
     maintenance.awaitReports();
-    return catalogue.registerTitles(guard, registrations, retention);
+    return catalogue.registerTitles(guard, registrations, retention, trees);
   }
 
   /** Succeeds for a name that is already deleted, so that it can be repeated. */

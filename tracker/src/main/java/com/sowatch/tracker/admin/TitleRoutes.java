@@ -187,8 +187,10 @@ public final class TitleRoutes {
       // No viewer gets these servers, so they do not count as serving a successor.
       return locateRecord(record, parseAddress(call), true);
     }
-    return selectLocation(record, idText == null, parseAddress(call))
-        .withServedId(replacedTitles.findServedId(name));
+    TitleLocation location = selectLocation(record, idText == null, parseAddress(call));
+    return location
+        .withServedId(replacedTitles.findServedId(name))
+        .withTree(catalogue.findTree(location.entry()));
   }
 
   private TitleLocation selectLocation(TitleRecord record, boolean isByName, Endpoint address)

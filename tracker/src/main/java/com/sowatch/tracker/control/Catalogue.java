@@ -9,6 +9,7 @@ import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.protocol.io.Json;
 import com.sowatch.replication.ReplicationException;
 import java.time.Duration;
@@ -32,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 public final class Catalogue {
   /** By id, the epoch second in which a successor was first located. Its name never goes back. */
   public static final String SERVED_PREFIX = "titles/served/";
+
+  /**
+   * By manifest digest, a {@link TreeRoot}. It follows from the content, so it is right in every
+   * history and is no part of a title's record.
+   */
+  private static final String TREE_PREFIX = "titles/tree/";
 
   private static final int PAGE_RECORD_COUNT = 2_000;
 
@@ -58,7 +65,23 @@ public final class Catalogue {
   public List<CatalogueEntry> registerTitles(
       WriteGuard guard, List<TitleRegistration> registrations, @Nullable Duration retention)
       throws InterruptedException {
+    return registerTitles(guard, registrations, retention, Map.of());
+  }
+
+  /** Also stores {@code trees}, by manifest digest. */
+  public List<CatalogueEntry> registerTitles(
+      WriteGuard guard,
+      List<TitleRegistration> registrations,
+      @Nullable Duration retention,
+      Map<String, TreeRoot> trees)
+      throws InterruptedException {
     return runEdit(edit -> {
+      trees.forEach((digest, tree) -> {
+        if (!Json.toText(tree).equals(edit.readValue(TREE_PREFIX + digest))) {
+          // As a guard value, so that it never makes a repeated registration a conflict.
+          edit.getDraft().putGuardValue(TREE_PREFIX + digest, Json.toText(tree));
+        }
+      });
       List<CatalogueEntry> entries = new ArrayList<>();
       Map<Integer, Integer> successorIds = new LinkedHashMap<>();
       TitleNames names = index.getNames();
@@ -335,6 +358,11 @@ public final class Catalogue {
                 : record)
         .max(Comparator.comparingLong(TitleRecord::version))
         .orElse(null);
+  }
+
+  public @Nullable TreeRoot findTree(CatalogueEntry entry) {
+    String text = store.getValue(TREE_PREFIX + entry.manifestDigest());
+    return text == null ? null : Json.MAPPER.readValue(text, TreeRoot.class);
   }
 
   public @Nullable String findName(int titleId) {
