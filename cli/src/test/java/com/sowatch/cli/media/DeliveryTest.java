@@ -192,7 +192,7 @@ class DeliveryTest {
     }
     assertThat(publishFile(Files.writeString(file, ""))).contains("at least one byte");
     assertThat(publishFile(stateDirectory.resolve("missing"))).contains("no such file");
-    assertThat(delivery.getContentDirectory().toFile().list())
+    assertThat(delivery.getContentDirectory().toFile().list((_, name) -> !name.endsWith(".tree")))
         .allMatch(name -> name.matches("\\d+\\.title|\\.catalogue-.*|\\.tls-backup-\\d+"));
   }
 

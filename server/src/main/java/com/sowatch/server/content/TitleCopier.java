@@ -97,9 +97,15 @@ public final class TitleCopier {
     }
   }
 
-  /** Deletes the title's file, unless that holds other content. Returns whether it did. */
+  /**
+   * Deletes the title's file, unless that holds other content, and its tree. Returns whether it
+   * deleted the file.
+   */
   public boolean deleteTitle(CatalogueEntry entry) throws IOException {
     boolean isDeleted = TitlePath.fromEntry(directory, entry).deleteCopy();
+    if (isDeleted) {
+      Files.deleteIfExists(StagedTree.resolvePath(directory, entry.manifestDigest()));
+    }
     Path partialPath = resolvePartialPath(entry.title().id());
     if (Files.exists(partialPath) && !tryDeletePartialFile(entry.title().id())) {
       throw new IOException("another server is writing " + partialPath);
