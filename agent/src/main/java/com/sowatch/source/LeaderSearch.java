@@ -37,6 +37,7 @@ final class LeaderSearch {
 
   private boolean isAskingAlternate;
   private boolean hasAskedAlternate;
+  private boolean wasAnswerAmbiguous;
   private int alternateIndex;
   private int timeoutCount;
 
@@ -162,22 +163,40 @@ final class LeaderSearch {
   }
 
   /**
-   * A reply does not name its sender, and may answer an earlier copy of the exchange. A wrong guess
-   * lasts only until the next hint or timeout.
+   * An acknowledgement does not name its sender, and may answer an earlier copy of the exchange. So
+   * a silent alternate is adopted only with a new term, or at the second such reply in a row, in
+   * case the presumed leader was a wrong guess.
    */
-  void onAnswered(boolean isNewTerm) {
-    target = isNewTerm && silentAlternate != null ? silentAlternate : target;
+  void onAcknowledged(boolean isNewTerm) {
+    boolean isAmbiguous = target.equals(silentAlternate);
+    Endpoint sender =
+        silentAlternate != null && (isNewTerm || (isAmbiguous && wasAnswerAmbiguous))
+            ? silentAlternate
+            : leader;
+    boolean keepsLeader = sender.equals(leader);
+    adoptLeader(sender);
+    wasAnswerAmbiguous = isAmbiguous && keepsLeader;
+  }
+
+  /** For a reply whose term cannot be compared. An alternate that has sent a hint is no leader. */
+  void onAnswered() {
+    adoptLeader(target.equals(silentAlternate) ? target : leader);
+  }
+
+  private void adoptLeader(Endpoint sender) {
     silentAlternate = null;
     lossyAnswerCount =
-        timeoutCount > 0 && leader.equals(target)
+        timeoutCount > 0 && leader.equals(sender)
             ? LOSS_MEMORY_COUNT
             : Math.max(0, lossyAnswerCount - 1);
     timeoutCount = 0;
     leaderTimeoutCount = 0;
     isSweeping = false;
     hasAskedAlternate = false;
+    wasAnswerAmbiguous = false;
     silentLeader = null;
-    leader = target;
+    leader = sender;
+    target = sender;
     isAskingAlternate = false;
     alternateIndex = 0;
   }

@@ -154,11 +154,6 @@ final class SendSchedule {
         && nowMs - unansweredSinceMs >= 3L * RETRY_SPACING_MS + paceMs;
   }
 
-  /** Returns whether a datagram was lost since a leader last answered. */
-  boolean hasTimedOut() {
-    return hasTimedOut;
-  }
-
   /** Asks for an early datagram at {@code timeMs}. */
   void requestSend(long timeMs) {
     requestedMs = Math.min(requestedMs, timeMs);
@@ -276,26 +271,22 @@ final class SendSchedule {
     budget.onFailure(nowMs);
   }
 
-  /**
-   * A tracker that does not lead has replied. Only its first hint is followed at once.
-   *
-   * @param canWait whether the hint can be left to the next scheduled datagram
-   */
-  void onRedirected(boolean hasLeader, boolean canWait, int retryAfterMs, long nowMs) {
+  /** A tracker that does not lead has replied. Only its first hint is followed at once. */
+  void onRedirected(boolean hasLeader, int retryAfterMs, long nowMs) {
     if (!hasLeader) {
       budget.onFailure(nowMs);
-    } else if (!canWait) {
+    } else {
       requestSend(hasHint ? nowMs + retryAfterMs : nowMs);
     }
     hasHint |= hasLeader;
     timeoutMs = NEVER;
     isLastDatagramLost = false;
     // A return time is for silence. A shard that has moved or has no leader needs a search.
-    if (canWait || !hasLeader || (returnNumber == 0 && !budget.hasToken())) {
+    if (!hasLeader || (returnNumber == 0 && !budget.hasToken())) {
       returnTimes.clearTimes();
     }
     if (!isProbing && returnTimes.getNextMs() == NEVER && !isUnreachable(nowMs)) {
-      int spacingMs = canWait ? Math.min(intervalMs * 3 / 4, RETRY_SPACING_MS) : intervalMs;
+      int spacingMs = hasLeader ? Math.min(intervalMs * 3 / 4, RETRY_SPACING_MS) : intervalMs;
       scheduledMs = Math.min(scheduledMs, lastSentMs + Math.max(spacingMs, paceMs));
     }
   }

@@ -277,14 +277,7 @@ public final class TrackerClient {
     }
     Refusal refusal = reply.refusal();
     if (refusal != null && refusal.reason().isFromNonLeader()) {
-      // After a planned move, following every hint at once would double the shard's datagrams.
-      boolean isRoutineHeartbeat =
-          exchange.purpose() == Purpose.HEARTBEAT
-              && link.isEchoFresh
-              && !isServer
-              && !link.isClosing
-              && !link.schedule.hasTimedOut();
-      link.onRefusedByNonLeader(refusal, isRoutineHeartbeat, nowMs);
+      link.onRefusedByNonLeader(refusal, nowMs);
       repeatIfUrgent(link, nowMs + refusal.retryAfterMs());
       link.schedule.pause(reply.paceMs(), nowMs);
       return;

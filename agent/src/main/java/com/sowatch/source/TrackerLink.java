@@ -212,28 +212,29 @@ public final class TrackerLink {
     dormancy.onFailure(nowMs);
   }
 
-  void onRefusedByNonLeader(Refusal refusal, boolean canWait, long nowMs) {
+  void onRefusedByNonLeader(Refusal refusal, long nowMs) {
     if (refusal.reason() == RefusalReason.NO_QUORUM) {
       outageEvidence += MIN_OUTAGE_EVIDENCE;
       search.onLeaderUnknown();
-      schedule.onRedirected(false, canWait, refusal.retryAfterMs(), nowMs);
+      schedule.onRedirected(false, refusal.retryAfterMs(), nowMs);
       schedule.pause(refusal.retryAfterMs(), nowMs);
       dormancy.onFailure(nowMs);
     } else {
       if (search.isLeaderOutdated()) {
         schedule.onLeaderChanged();
       }
-      schedule.onRedirected(search.followHint(), canWait, refusal.retryAfterMs(), nowMs);
+      schedule.onRedirected(search.followHint(), refusal.retryAfterMs(), nowMs);
     }
   }
 
   void onAnswered(Reply reply, long nowMs) {
     pendingExchange = null;
     outageEvidence = 0;
-    search.onAnswered(
-        reply.acknowledgement() != null
-            && hasStamp()
-            && reply.acknowledgement().stamp().term() > stampTerm);
+    if (reply.acknowledgement() == null || !hasStamp()) {
+      search.onAnswered();
+    } else {
+      search.onAcknowledged(reply.acknowledgement().stamp().term() > stampTerm);
+    }
     schedule.onAnswered(firstSentMs, reply.paceMs(), nowMs);
     if (isExchangeRequested) {
       schedule.requestSend(nowMs);

@@ -249,7 +249,7 @@ class TrackerClientTest extends TrackerClientFixture {
   }
 
   @Test
-  void redirectedHeartbeatAddsNoDatagram() {
+  void redirectedHeartbeatGoesToNewLeaderAtOnce() {
     registerLink();
     runFor(INTERVAL_MS);
     Exchange heartbeat = getLastExchange();
@@ -258,8 +258,6 @@ class TrackerClientTest extends TrackerClientFixture {
 
     deliverReply(Reply.refuse(heartbeat, new Refusal(RefusalReason.NOT_LEADER, 150), hint));
 
-    assertThat(sent).isEmpty();
-    runFor(INTERVAL_MS * 3 / 4);
     assertThat(sent).extracting(Datagram::target).containsExactly(REPLICAS.getLast());
   }
 
