@@ -134,7 +134,8 @@ public final class ShardLeader {
 
   /**
    * Returns the exchanges since the previous call. A leader whose replies have long been late or
-   * lost reports none, so that its shard is moved like that of a tracker that no client reaches.
+   * lost reports no datagrams, so that its shard is moved like that of a tracker that no client
+   * reaches.
    */
   ExchangeCounts takeExchangeCounts(long nowMs) {
     var counts = new ExchangeCounts(exchangeCount, datagramCount);
@@ -150,7 +151,9 @@ public final class ShardLeader {
     datagramCount = 0;
     retryCount = 0;
     sampledSenders.clear();
-    return nowMs - healthyMs < MAX_UNHEALTHY_MS ? counts : new ExchangeCounts(0, 0);
+    return nowMs - healthyMs < MAX_UNHEALTHY_MS
+        ? counts
+        : new ExchangeCounts(counts.exchangeCount, 0);
   }
 
   /** Returns whether commits have long been late. Call after {@link #takeExchangeCounts}. */

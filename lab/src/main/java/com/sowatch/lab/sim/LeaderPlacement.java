@@ -28,14 +28,12 @@ final class LeaderPlacement {
 
   /** Call once a second, while the control group has a quorum. */
   void runRound(long nowMs) {
-    double[] rates = new double[nodes.size()];
     int[] memberCounts = new int[nodes.size()];
     List<SuccessorPlanner.Shard> plans = new ArrayList<>();
     for (ReplicaGroup shard : shards) {
       Leadership leader = shard.findCommittingLeader(nowMs);
       double rate = leader == null ? 0 : leader.getExchangesPerSecond();
       if (leader != null) {
-        rates[leader.node.index] += rate;
         memberCounts[leader.node.index] += leader.countMembers();
       }
       plans.add(
@@ -49,15 +47,14 @@ final class LeaderPlacement {
         nodes.stream()
             .map(node ->
                 node.isolationDetector.addSample(
-                    rates[node.index], memberCounts[node.index], nowMs))
+                    node.getDatagramRate(), memberCounts[node.index], nowMs))
             .toList();
     for (TrackerNode node : nodes) {
       node.isIsolated =
           contacts.get(node.index) == ClientContact.ISOLATED
               && contacts.contains(ClientContact.ACTIVE);
     }
-    List<Integer> successorIndexes =
-        SuccessorPlanner.planSuccessors(plans, zones, Map.of(), _ -> TrackerNode.THREAD_COUNT);
+    List<Integer> successorIndexes = SuccessorPlanner.planSuccessors(plans, zones, Map.of());
     for (int shardId = 0; shardId < shards.size(); shardId++) {
       shards.get(shardId).successorIndex = successorIndexes.get(shardId);
     }

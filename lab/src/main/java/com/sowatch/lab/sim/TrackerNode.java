@@ -112,6 +112,12 @@ final class TrackerNode {
     return threads.get(shardId % THREAD_COUNT);
   }
 
+  double getDatagramRate() {
+    return isRunning
+        ? threads.stream().mapToDouble(each -> each.runtime.getDatagramRate()).sum()
+        : 0;
+  }
+
   RoutingTable getRouting() {
     return Objects.requireNonNull(context.routing);
   }

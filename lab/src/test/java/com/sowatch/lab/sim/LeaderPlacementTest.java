@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,7 +27,7 @@ class LeaderPlacementTest {
       servers: {classes: {standard: {clusters: 10, machines: 1}}}
       viewers: {count: 1000}
       trackers: {count: 3, shards: 3}
-      timeline: [{at: 10s, tracker: 0, duration: 60s, event: %s}]
+      timeline: [{at: 10s, tracker: 0, event: %s}]
       """;
 
   @TempDir Path directory;
@@ -40,19 +41,35 @@ class LeaderPlacementTest {
         "slow_tracker_disk, commit_delay: 3500ms"
       })
   void leaderThatServesNobodyLosesItsShardWithin30Seconds(String event) throws IOException {
-    Path base = Path.of("../scenarios/steady.yaml").toAbsolutePath();
-    var scenario =
-        ScenarioLoader.loadScenario(
-            Files.writeString(directory.resolve("test.yaml"), SCENARIO.formatted(base, event)));
-
-    Measurements run =
-        Simulation.run(World.createWorld(scenario, 1), Policy.SOWATCH, 0, 1, _ -> {})
-            .measurements();
+    Measurements run = runScenario(event + ", duration: 60s");
 
     long[] goodputs = run.getSeries(Metric.TIMELY_ACKNOWLEDGEMENTS);
     long normalCount = Arrays.stream(goodputs, 0, 10).sum();
     assertThat(Arrays.stream(goodputs, 11, 13).sum()).isLessThan(normalCount / 5 * 85 / 100);
     assertThat(Arrays.stream(goodputs, 40, 50).sum()).isGreaterThan(normalCount * 9 / 10);
     assertThat(run.getViolationExamples()).isEmpty();
+  }
+
+  /** The paused tracker's shard moves back to it 15 s after the pause. */
+  @Test
+  void plannedTransferLeavesNoNeedUnanswered() throws IOException {
+    Measurements run = runScenario("pause_tracker, duration: 3s");
+
+    assertThat(sumSeries(run, Metric.UNANSWERED_NEEDS))
+        .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS) / 200);
+  }
+
+  private static long sumSeries(Measurements run, Metric metric) {
+    return Arrays.stream(run.getSeries(metric), 27, 40).sum();
+  }
+
+  private Measurements runScenario(String event) throws IOException {
+    Path base = Path.of("../scenarios/steady.yaml").toAbsolutePath();
+    var scenario =
+        ScenarioLoader.loadScenario(
+            Files.writeString(directory.resolve("test.yaml"), SCENARIO.formatted(base, event)));
+
+    return Simulation.run(World.createWorld(scenario, 1), Policy.SOWATCH, 0, 1, _ -> {})
+        .measurements();
   }
 }

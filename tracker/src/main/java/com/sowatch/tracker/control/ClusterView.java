@@ -145,6 +145,7 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     NodeReport.Links links = getLinks(leaderId);
     // If no follower is fast, the delay is the leader's, which then accepts any target.
     return isDiskSlow(followerId)
+        || isWarmingUp(followerId)
         || !getLateShardIds(followerId).isEmpty()
         || (links.slowIds().contains(followerId)
             && group.getHostIds().stream()
@@ -176,15 +177,14 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
               leaderId,
               selectPreferredIds(
                   findFollowerIds(group),
-                  id -> getLoad(id).overloadCost() == 0 && !isSlow(id, group)),
+                  id ->
+                      LoadPlanner.hasCapacity(this, group, id, LoadHistory.OVERLOAD_UTILIZATION)
+                          && !isSlow(id, group)),
               layout.getSuccessorId(shards.size()),
               Math.max(MIN_EXCHANGE_RATE, getLoad(leaderId).getRate(shards.size()))));
     }
     return SuccessorPlanner.planSuccessors(
-        shards,
-        layout.getZones(),
-        LoadPlanner.computeSlowdowns(this),
-        nodeId -> layout.getNode(nodeId).datagramAddresses().size());
+        shards, layout.getZones(), LoadPlanner.computeSlowdowns(this));
   }
 
   /** Returns whether a shard's successor cannot lead, or is missing although one could. */
@@ -216,12 +216,25 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
         .toList();
   }
 
-  /** Returns the eligible leaders whose serving thread can take the group's load. */
+  /** Returns the eligible leaders that can carry the group's load. */
   List<Integer> findTargetIds(Placement group) {
+    int leaderId = findLeaderId(group);
     return findEligibleLeaderIds(group).stream()
-        .filter(nodeId -> group.isControlGroup() || LoadPlanner.hasCapacity(this, group, nodeId))
-        .filter(nodeId -> nodeId == findLeaderId(group) || !hasLostClients(nodeId))
+        .filter(id -> id == leaderId || !hasLostClients(id))
+        .filter(id ->
+            id == leaderId
+                || group.isControlGroup()
+                || (!getLoad(id).isSaturated()
+                    && LoadPlanner.hasCapacity(this, group, id, LoadPlanner.SAFE_UTILIZATION)))
         .toList();
+  }
+
+  /** Returns whether the leader's load explains why its commits are late or its clients silent. */
+  boolean isFailingFromLoad(Placement group) {
+    int leaderId = findLeaderId(group);
+    return isAvailable(leaderId)
+        && getLoad(leaderId).isSaturated()
+        && (hasLateCommits(leaderId, group) || isIsolated(leaderId));
   }
 
   NodeLoad getLoad(int nodeId) {
@@ -248,6 +261,11 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
   private boolean isDiskSlow(int nodeId) {
     NodeReport report = reports.get(nodeId);
     return report != null && report.isDiskSlow();
+  }
+
+  private boolean isWarmingUp(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null && report.isWarmingUp();
   }
 
   private boolean isCopyStale(int nodeId) {

@@ -3,6 +3,7 @@ package com.sowatch.tracker.control;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.RefusalReason;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationHost;
 import com.sowatch.tracker.shard.DataPlane;
@@ -37,7 +38,13 @@ public final class ControlPlane implements AutoCloseable {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
   /** Long enough for the control leader to spread the new leaders' addresses. */
-  private static final Duration REDIRECT_DURATION = Duration.ofSeconds(1);
+  private static final Duration REDIRECT_STEP = Duration.ofSeconds(1);
+
+  /** Covers the longest interval of a playing viewer. */
+  private static final int MAX_REDIRECT_STEP_COUNT = 10;
+
+  private static final int MIN_REDIRECTS_PER_STEP = 20;
+  private static final double MIN_REDIRECT_SHARE = 0.05;
 
   private final ControlSettings settings;
   private final ReplicationHost host;
@@ -220,7 +227,21 @@ public final class ControlPlane implements AutoCloseable {
       try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
         executor.invokeAll(transfers, HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       }
-      Thread.sleep(REDIRECT_DURATION);
+      redirectClients();
+    }
+  }
+
+  /** Waits until few clients still come here. To the others, the stop would look like a crash. */
+  private void redirectClients() throws InterruptedException {
+    double minCount = MIN_REDIRECTS_PER_STEP;
+    for (int step = 0; step < MAX_REDIRECT_STEP_COUNT; step++) {
+      long startCount = dataPlane.getMetrics().getRefusalCount(RefusalReason.NOT_LEADER);
+      Thread.sleep(REDIRECT_STEP);
+      long count = dataPlane.getMetrics().getRefusalCount(RefusalReason.NOT_LEADER) - startCount;
+      if (count < minCount) {
+        return;
+      }
+      minCount = Math.max(minCount, MIN_REDIRECT_SHARE * count);
     }
   }
 

@@ -48,7 +48,11 @@ final class LeaderPlanner {
   /** Returns the new leader of each group whose leadership should move. */
   static Map<Placement, Integer> planTransfers(ClusterView view) {
     var planner = new LeaderPlanner(view);
-    view.layout().groups().forEach(planner::assignLeader);
+    // Balancing moves the first shard that fits, and a target of unknown speed should get a small
+    // one.
+    view.layout().groups().stream()
+        .sorted(Comparator.comparingDouble(planner::getDemand))
+        .forEach(planner::assignLeader);
     boolean isImproved = true;
     while (isImproved) {
       isImproved =
@@ -62,7 +66,9 @@ final class LeaderPlanner {
     int leaderId = view.findLeaderId(group);
     List<Integer> candidateIds = view.findTargetIds(group);
     if (candidateIds.isEmpty()) {
-      candidateIds = view.findEligibleLeaderIds(group);
+      // The same load would fail the next leader too, after a takeover that adds to it.
+      candidateIds =
+          view.isFailingFromLoad(group) ? List.of(leaderId) : view.findEligibleLeaderIds(group);
     }
     if (leaderId == Replica.NO_LEADER || candidateIds.isEmpty()) {
       return;
@@ -106,6 +112,10 @@ final class LeaderPlanner {
       }
     }
     return false;
+  }
+
+  private double getDemand(Placement group) {
+    return view.getLoad(view.findLeaderId(group)).getDemand(view.layout().groups().indexOf(group));
   }
 
   private int countShards(int nodeId) {

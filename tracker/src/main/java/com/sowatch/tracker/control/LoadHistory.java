@@ -19,11 +19,11 @@ final class LoadHistory {
   /** Of the window. They need not be consecutive, since pacing comes and goes. */
   static final int MIN_OVERLOADED_SAMPLE_COUNT = 5;
 
+  static final double OVERLOAD_UTILIZATION = 0.8;
   static final Duration MIN_RETENTION = Duration.ofMinutes(10);
 
   private static final int WINDOW_SAMPLE_COUNT = 10;
   private static final Duration MAX_RETENTION = Duration.ofHours(4);
-  private static final double OVERLOAD_UTILIZATION = 0.8;
   private static final double MEAN_COST_WEIGHT = 1.0 / 60;
 
   /** Below this many exchanges a second, wake-ups make up most of the cost. */

@@ -29,12 +29,12 @@ final class LoadPlanner {
       int shardId = each.getKey();
       Placement group = view.layout().groups().get(shardId);
       NodeLoad source = view.getLoad(view.findLeaderId(group));
-      double rate = source.getRate(shardId);
-      if (!source.isOverloaded(shardId) || hasCrowd(each.getValue(), rate)) {
+      if (!source.isOverloaded(shardId) || hasCrowd(each.getValue(), source.getRate(shardId))) {
         continue;
       }
       // A move into another overload would cost every client an exchange, and end no pace.
       double maxUtilization = Math.min(1, source.getThread(shardId).utilization() - MIN_GAIN);
+      double rate = source.getDemand(shardId);
       view.findEligibleLeaderIds(group).stream()
           .filter(id -> predictUtilization(view, id, shardId, rate) <= maxUtilization)
           .forEach(id -> transfers.add(Map.entry(group, id)));
@@ -49,8 +49,12 @@ final class LoadPlanner {
     return shard.load().joinsPerSecond() > MAX_JOIN_SHARE * exchangesPerSecond;
   }
 
-  /** Returns whether a shard's thread would be safe, or about as loaded, on {@code targetId}. */
-  static boolean hasCapacity(ClusterView view, Placement group, int targetId) {
+  /**
+   * Returns whether a shard's thread on {@code targetId} would be within {@code maxUtilization}, or
+   * about as loaded as it is now.
+   */
+  static boolean hasCapacity(
+      ClusterView view, Placement group, int targetId, double maxUtilization) {
     int leaderId = view.findLeaderId(group);
     int shardId = view.layout().groups().indexOf(group);
     NodeLoad source = view.getLoad(leaderId);
@@ -59,8 +63,8 @@ final class LoadPlanner {
     double cost =
         target.overloadCost() > 0 ? target.overloadCost() : NodeLoad.computeCost(sourceThread);
     return targetId == leaderId
-        || target.getThread(shardId).utilization() + source.getRate(shardId) * cost
-            <= Math.max(SAFE_UTILIZATION, sourceThread.utilization() + MIN_GAIN / 2);
+        || target.getThread(shardId).utilization() + source.getDemand(shardId) * cost
+            <= Math.max(maxUtilization, sourceThread.utilization() + MIN_GAIN / 2);
   }
 
   /** Returns each node's cost of an exchange over the median's, ignoring small differences. */

@@ -23,10 +23,10 @@ public record NodeLoad(
     return thread.exchangesPerSecondByShardId().values().stream().mapToDouble(rate -> rate).sum();
   }
 
-  /** Returns 0 for a thread without exchanges. */
+  /** Returns 0 for a thread without exchanges. A utilization above 1 is demand that it paces. */
   static double computeCost(ThreadLoad thread) {
     double rate = sumRates(thread);
-    return rate == 0 ? 0 : thread.utilization() / rate;
+    return rate == 0 ? 0 : Math.min(1, thread.utilization()) / rate;
   }
 
   ThreadLoad getThread(int shardId) {
@@ -43,6 +43,16 @@ public record NodeLoad(
 
   double getRate(int shardId) {
     return getThread(shardId).exchangesPerSecondByShardId().getOrDefault(shardId, 0.0);
+  }
+
+  /** Returns the shard's rate if its clients were not paced. */
+  double getDemand(int shardId) {
+    return getRate(shardId) * Math.max(1, getThread(shardId).utilization());
+  }
+
+  /** Unlike {@link #isOverloaded}, this needs no history since the node's shards last changed. */
+  boolean isSaturated() {
+    return findBusiestThread().utilization() >= LoadHistory.OVERLOAD_UTILIZATION;
   }
 
   double sumRates() {

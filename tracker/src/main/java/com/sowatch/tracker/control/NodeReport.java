@@ -3,6 +3,7 @@ package com.sowatch.tracker.control;
 import com.sowatch.core.ShardStatistics;
 import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.replication.ReplicaStatus;
+import com.sowatch.tracker.jit.WarmUpPhase;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param otherFoundingNodeIds see {@link OtherFounding}
  * @param unreachableShardIds see {@link UnreachableShardDetector}
  * @param isClockWrong see {@link ClockProbe}
+ * @param isWarmingUp see {@link WarmUpPhase}
  */
 public record NodeReport(
     TrackerNode node,
@@ -42,12 +44,14 @@ public record NodeReport(
     List<Integer> lateShardIds,
     List<Integer> otherFoundingNodeIds,
     List<Integer> unreachableShardIds,
-    Boolean isClockWrong) {
+    Boolean isClockWrong,
+    Boolean isWarmingUp) {
   public NodeReport {
     // dc6fd203 sends none of these.
     otherFoundingNodeIds = Objects.requireNonNullElse(otherFoundingNodeIds, List.of());
     unreachableShardIds = Objects.requireNonNullElse(unreachableShardIds, List.of());
     isClockWrong = Objects.requireNonNullElse(isClockWrong, false);
+    isWarmingUp = Objects.requireNonNullElse(isWarmingUp, false);
   }
 
   @Nullable ReplicaStatus findReplica(Placement group) {

@@ -9,6 +9,7 @@ import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.replication.ReplicationHost;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.control.IsolationDetector.ClientContact;
+import com.sowatch.tracker.jit.WarmUpPhase;
 import com.sowatch.tracker.shard.DataPlane;
 import java.time.Duration;
 import java.util.Collection;
@@ -181,7 +182,8 @@ final class NodeReporter {
         lateShardIds,
         host.listOtherFoundingNodeIds(),
         unreachableShardIds,
-        !clockProbe.getProblem().isEmpty());
+        !clockProbe.getProblem().isEmpty(),
+        WarmUpPhase.PROCESS.isRunning());
   }
 
   private boolean isCopyStale() {
@@ -231,6 +233,6 @@ final class NodeReporter {
             replica.groupId()
                 + (replica.detail().isEmpty() ? " has no leader" : ": " + replica.detail()))
         .findFirst()
-        .orElse("");
+        .orElse(WarmUpPhase.PROCESS.isRunning() ? "warming up" : "");
   }
 }

@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -39,13 +38,9 @@ public final class SuccessorPlanner {
 
   private record Takeover(int failedId, int survivorId) {}
 
-  private record NodeThread(int nodeId, int index) {}
-
   private final List<Shard> shards;
   private final Map<Integer, String> zones;
   private final Map<Integer, Double> slowdowns;
-  private final IntUnaryOperator threadCounts;
-  private final Set<NodeThread> ledThreads = new HashSet<>();
   private final int[] successorIds;
   private final Map<Integer, Double> ledLoads = new HashMap<>();
   private final Map<Takeover, Double> addedLoads = new HashMap<>();
@@ -53,17 +48,10 @@ public final class SuccessorPlanner {
   private double cost;
 
   private SuccessorPlanner(
-      List<Shard> shards,
-      Map<Integer, String> zones,
-      Map<Integer, Double> slowdowns,
-      IntUnaryOperator threadCounts) {
+      List<Shard> shards, Map<Integer, String> zones, Map<Integer, Double> slowdowns) {
     this.slowdowns = slowdowns;
     this.shards = shards;
     this.zones = zones;
-    this.threadCounts = threadCounts;
-    IntStream.range(0, shards.size())
-        .filter(shardId -> shards.get(shardId).leaderId != Replica.NO_LEADER)
-        .forEach(shardId -> ledThreads.add(getThread(shards.get(shardId).leaderId, shardId)));
     successorIds = shards.stream().mapToInt(Shard::successorId).toArray();
     shards.forEach(shard -> ledLoads.merge(shard.leaderId, shard.load, Double::sum));
     double meanLoad = shards.stream().mapToDouble(Shard::load).average().orElse(0);
@@ -75,14 +63,10 @@ public final class SuccessorPlanner {
    *
    * @param zones by node id; a node without an entry shares a zone with no other
    * @param slowdowns by node id, what a load counts for on that node; 1 without an entry
-   * @param threadCounts returns a node's number of serving threads
    */
   public static List<Integer> planSuccessors(
-      List<Shard> shards,
-      Map<Integer, String> zones,
-      Map<Integer, Double> slowdowns,
-      IntUnaryOperator threadCounts) {
-    var planner = new SuccessorPlanner(shards, zones, slowdowns, threadCounts);
+      List<Shard> shards, Map<Integer, String> zones, Map<Integer, Double> slowdowns) {
+    var planner = new SuccessorPlanner(shards, zones, slowdowns);
     IntStream.range(0, shards.size())
         .filter(shardId -> shards.get(shardId).leaderId != Replica.NO_LEADER)
         .boxed()
@@ -143,24 +127,14 @@ public final class SuccessorPlanner {
     return false;
   }
 
-  /**
-   * Prefers the followers that outlast the leader's zone, and among them those whose thread for the
-   * shard is idle: two shards on one thread saturate it long before their node.
-   */
+  /** Prefers the followers that outlast the leader's zone. */
   private List<Integer> listCandidates(int shardId) {
     Shard shard = shards.get(shardId);
     List<Integer> remoteIds =
         shard.followerIds.stream()
             .filter(id -> !getZone(id).equals(getZone(shard.leaderId)))
             .toList();
-    List<Integer> candidateIds = remoteIds.isEmpty() ? shard.followerIds : remoteIds;
-    List<Integer> idleIds =
-        candidateIds.stream().filter(id -> !ledThreads.contains(getThread(id, shardId))).toList();
-    return idleIds.isEmpty() ? candidateIds : idleIds;
-  }
-
-  private NodeThread getThread(int nodeId, int shardId) {
-    return new NodeThread(nodeId, shardId % threadCounts.applyAsInt(nodeId));
+    return remoteIds.isEmpty() ? shard.followerIds : remoteIds;
   }
 
   private void assignSuccessor(int shardId, int nodeId) {

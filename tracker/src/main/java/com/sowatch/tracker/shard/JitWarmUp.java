@@ -34,6 +34,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -122,10 +123,10 @@ final class JitWarmUp {
     this.destination = destination;
   }
 
-  /** Takes about a second of CPU time. Returns the number of lists. */
-  int runExchanges() {
+  /** Asks {@code canContinue} before each round. Returns the number of lists. */
+  int runExchanges(BooleanSupplier canContinue) {
     Shard shard = startTerm(1);
-    for (int round = 0; round < ROUND_COUNT; round++) {
+    for (int round = 0; round < ROUND_COUNT && canContinue.getAsBoolean(); round++) {
       for (Client client : clients) {
         sendExchange(shard, client, client.createExchange(round));
         if ((client.id + 1) % BATCH_EXCHANGE_COUNT == 0) {

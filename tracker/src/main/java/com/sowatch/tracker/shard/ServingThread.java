@@ -17,6 +17,7 @@ import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.runtime.MonotonicClock;
+import com.sowatch.tracker.jit.WarmUpPhase;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
 import com.sowatch.tracker.shard.ClientSender.FutureSender;
 import com.sowatch.tracker.udp.BatchSocket;
@@ -123,7 +124,9 @@ final class ServingThread
   /** Blocks the caller, and shares no state with the thread. */
   void warmUpJit() {
     long startMs = readMs();
-    int listCount = new JitWarmUp(new LocalEndpoint(port.main(), getEndpoint())).runExchanges();
+    int listCount =
+        new JitWarmUp(new LocalEndpoint(port.main(), getEndpoint()))
+            .runExchanges(WarmUpPhase.PROCESS::awaitCompiler);
     LOGGER.info("Warmed up with {} synthetic lists in {} ms", listCount, readMs() - startMs);
   }
 

@@ -11,6 +11,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.StateMachine;
 import com.sowatch.source.runtime.MonotonicClock;
+import com.sowatch.tracker.jit.WarmUpPhase;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,13 +31,8 @@ import org.slf4j.LoggerFactory;
 final class ShardReplica implements StateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
 
-  /** The interpreter keeps up with a smaller shard. */
-  private static final int MIN_WARM_UP_RECORD_COUNT = 10_000;
-
   /** A smaller standby lengthens a pause by less than a batch takes. */
   private static final int MIN_COLLECTED_RECORD_COUNT = 100_000;
-
-  private static final AtomicBoolean IS_JIT_WARM = new AtomicBoolean();
 
   final int shardId;
   final ClockReadings readings = new ClockReadings();
@@ -87,11 +82,7 @@ final class ShardReplica implements StateMachine {
   @Override
   public synchronized void applyEntry(ByteBuffer entry) {
     table.apply(entry);
-    if (!IS_JIT_WARM.get()
-        && table.getRecordCount() >= MIN_WARM_UP_RECORD_COUNT
-        && !IS_JIT_WARM.getAndSet(true)) {
-      Thread.ofPlatform().name("jit-warm-up").daemon().start(thread::warmUpJit);
-    }
+    WarmUpPhase.PROCESS.startIfNeeded(table.getRecordCount(), thread::warmUpJit);
   }
 
   @Override
@@ -111,7 +102,7 @@ final class ShardReplica implements StateMachine {
     long startMs = MonotonicClock.readMs();
     ledTerm = term;
     isLeading = true;
-    IS_JIT_WARM.set(true);
+    WarmUpPhase.PROCESS.endPhase();
     ShardLeader leader =
         thread.runtime.createLeader(
             shardId,

@@ -21,6 +21,8 @@ class LoadPlacementTest extends ModelCluster {
   private final Map<Integer, LoadHistory> histories = new HashMap<>();
   private final Map<Integer, Double> slowdowns = new HashMap<>();
   private final Random noise = new Random(1);
+  private final Map<Integer, Double> shardSizes = new HashMap<>();
+  private final Map<Integer, Double> burstFactors = new HashMap<>();
   private double shardUtilization = 0.3;
   private double maxUtilization;
   private int nowSeconds;
@@ -73,6 +75,91 @@ class LoadPlacementTest extends ModelCluster {
     shardUtilization = 0.9;
 
     assertThat(runCluster(120)).isEmpty();
+  }
+
+  @Test
+  void lateCommitsMoveNoShardBetweenOverloadedNodes() {
+    startCluster(3, 6);
+    shardUtilization = 1.5;
+    runCluster(10);
+
+    int leaderId = createView().findShardLeaderIds().getFirst();
+    lateShardIds.put(leaderId, List.of(0));
+
+    assertThat(runCluster(60)).isEmpty();
+  }
+
+  @Test
+  void overloadedNodeWithFewerShardsGetsNoMore() {
+    startCluster(3, 6);
+    shardUtilization = 1.5;
+    runCluster(10);
+
+    int shardId = createView().findShardLeaderIds().indexOf(0);
+    leaderIds.put("shard-" + shardId, 1);
+
+    assertThat(runCluster(60)).isEmpty();
+  }
+
+  @Test
+  void overloadedNodeThatIsDrainedStillHandsOver() {
+    startCluster(3, 6);
+    shardUtilization = 1.5;
+    runCluster(10);
+
+    layout = layout.withNode(layout.getNode(1).withState(TrackerNode.State.DRAINING));
+    runCluster(20);
+
+    assertThat(createView().findShardLeaderIds()).doesNotContain(1);
+  }
+
+  @Test
+  void nodeGetsNoShardUntilItHasWarmedUp() {
+    warmingUpIds.add(2);
+    startCluster(3, 6);
+    layout = layout.withNode(layout.getNode(1).withState(TrackerNode.State.DRAINING));
+    runCluster(30);
+    assertThat(createView().findShardLeaderIds()).containsOnly(0);
+
+    warmingUpIds.clear();
+
+    assertThat(runCluster(60)).hasSize(3);
+  }
+
+  @Test
+  void slowNodeIsRetriedWithTheSmallestShard() {
+    shardSizes.putAll(Map.of(0, 1.3, 1, 1.2, 2, 1.1, 5, 0.9));
+    startCluster(3, 6);
+    slowdowns.put(1, 4.0);
+    runCluster(60);
+    assertThat(createView().findShardLeaderIds()).doesNotContain(1);
+
+    assertThat(runCluster(700).getFirst().groupId()).isEqualTo("shard-5");
+  }
+
+  @Test
+  void pastBurstExcludesNoNodeFromTheSuccessors() {
+    startCluster(3, 6);
+    joinsPerSecond = RATE;
+    burstFactors.put(1, 3.0);
+    runCluster(15);
+    burstFactors.clear();
+    joinsPerSecond = 0;
+    runCluster(30);
+
+    assertThat(Collections.frequency(createView().planSuccessors(), 1)).isEqualTo(2);
+  }
+
+  @Test
+  void successorIsNotTheNodeWhoseThreadTheShardWouldOverload() {
+    shardUtilization = 0.45;
+    startCluster(4, 8);
+    List<Integer> shardLeaderIds = createView().findShardLeaderIds();
+
+    List<Integer> successorIds = createView().planSuccessors();
+
+    assertThat(successorIds.get(0)).isNotEqualTo(shardLeaderIds.get(THREAD_COUNT));
+    assertThat(successorIds.get(THREAD_COUNT)).isNotEqualTo(shardLeaderIds.get(0));
   }
 
   @Test
@@ -218,13 +305,17 @@ class LoadPlacementTest extends ModelCluster {
 
   private ThreadLoad sampleThread(int nodeId, int threadIndex, List<Integer> shardLeaderIds) {
     Map<Integer, Double> rates = new HashMap<>();
+    double totalSize = 0;
     for (int shardId = threadIndex; shardId < shardLeaderIds.size(); shardId += THREAD_COUNT) {
       if (shardLeaderIds.get(shardId) == nodeId) {
-        rates.put(shardId, RATE * noise.nextDouble(0.95, 1.05));
+        double size =
+            shardSizes.getOrDefault(shardId, 1.0) * burstFactors.getOrDefault(nodeId, 1.0);
+        rates.put(shardId, size * RATE * noise.nextDouble(0.95, 1.05));
+        totalSize += size;
       }
     }
     double utilization =
-        rates.size()
+        totalSize
             * shardUtilization
             * slowdowns.getOrDefault(nodeId, 1.0)
             * noise.nextDouble(0.95, 1.05);

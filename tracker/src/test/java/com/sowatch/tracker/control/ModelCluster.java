@@ -41,8 +41,10 @@ abstract class ModelCluster {
   final Map<Integer, List<Integer>> lateShardIds = new HashMap<>();
   final Map<Integer, List<Integer>> unreachableShardIds = new HashMap<>();
   final Set<Integer> wrongClockIds = new HashSet<>();
+  final Set<Integer> warmingUpIds = new HashSet<>();
   double joinsPerSecond;
   boolean hasSamples = true;
+  int portCount = 1;
   Layout layout;
 
   /** Performs and returns the transfers that start at {@code nowMs}. */
@@ -133,7 +135,8 @@ abstract class ModelCluster {
               lateShardIds.getOrDefault(node.id(), List.of()),
               List.of(),
               unreachableShardIds.getOrDefault(node.id(), List.of()),
-              wrongClockIds.contains(node.id())));
+              wrongClockIds.contains(node.id()),
+              warmingUpIds.contains(node.id())));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);
@@ -175,7 +178,7 @@ abstract class ModelCluster {
         TrackerNode.State.ACTIVE,
         zones.get(id),
         address,
-        List.of(address),
+        IntStream.rangeClosed(1, portCount).mapToObj(port -> Endpoint.fromIpv4(id, port)).toList(),
         null,
         URI.create("x"));
   }

@@ -3,6 +3,7 @@ package com.sowatch.tracker.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.tracker.shard.DataPlaneSettings;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,13 @@ class ZoneTest extends ModelCluster {
         assertEvenFailover(firstId - firstId % zoneSize, zoneSize, maxExcess);
       }
     }
+  }
+
+  @Test
+  void sharedServingThreadsDoNotSkewTheTakeovers() {
+    portCount = DataPlaneSettings.DEFAULT_THREAD_COUNT;
+
+    noSurvivorTakesMoreThanItsShareOfFailedNodeOrZone(6, 12, 0);
   }
 
   @Test

@@ -10,7 +10,9 @@ class JitWarmUpTest {
   /** Refused exchanges would leave the ranking in the interpreter. */
   @Test
   void syntheticViewersGetListsWithoutUsingTheSocket() {
-    assertThat(new JitWarmUp(new LocalEndpoint(null, Endpoint.fromIpv4(1, 1))).runExchanges())
+    assertThat(
+            new JitWarmUp(new LocalEndpoint(null, Endpoint.fromIpv4(1, 1)))
+                .runExchanges(() -> true))
         .isGreaterThan(5_000);
   }
 }

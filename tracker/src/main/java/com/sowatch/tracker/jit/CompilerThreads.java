@@ -1,4 +1,4 @@
-package com.sowatch.tracker;
+package com.sowatch.tracker.jit;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -9,8 +9,11 @@ import java.lang.invoke.MethodHandleProxies;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,12 +30,38 @@ public final class CompilerThreads {
   private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
   private static final int PRIO_PROCESS = 0;
 
+  // In a thread's stat file, from the field after the name.
+  private static final int STATE_FIELD_INDEX = 0;
+  private static final int NICE_FIELD_INDEX = 16;
+
   /** The C function setpriority, which on Linux accepts a thread id. */
   public interface PrioritySetter {
     int setPriority(int which, int id, int nice);
   }
 
+  /** Until then, a process on few cores is saturated because its code is not compiled yet. */
+  private static final Duration START_DURATION = Duration.ofMinutes(1);
+
   private CompilerThreads() {}
+
+  /** Returns whether one is compiling or waits for a processor; false if that is unknown. */
+  static boolean isBusy() {
+    try {
+      for (int threadId : listThreadIds()) {
+        if (readStatField(threadId, STATE_FIELD_INDEX).equals("R")) {
+          return true;
+        }
+      }
+    } catch (IOException e) {
+      LOGGER.debug("Cannot read the state of the compiler threads", e);
+    }
+    return false;
+  }
+
+  public static void lowerPriorityAfterStart() {
+    CompletableFuture.delayedExecutor(START_DURATION.toSeconds(), TimeUnit.SECONDS)
+        .execute(CompilerThreads::lowerPriority);
+  }
 
   /**
    * Lowers their priority on Linux. The JVM's own options for this print a warning unless it runs
@@ -79,8 +108,12 @@ public final class CompilerThreads {
   }
 
   static int readNice(long threadId) throws IOException {
+    return Integer.parseInt(readStatField(threadId, NICE_FIELD_INDEX));
+  }
+
+  private static String readStatField(long threadId, int fieldIndex) throws IOException {
     String stat = Files.readString(TASK_DIRECTORY.resolve(threadId + "/stat"));
-    // The nice value is the 17th field after the name, which may contain spaces.
-    return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
+    // The name may contain spaces.
+    return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[fieldIndex];
   }
 }

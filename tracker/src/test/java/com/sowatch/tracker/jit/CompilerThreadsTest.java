@@ -1,4 +1,4 @@
-package com.sowatch.tracker;
+package com.sowatch.tracker.jit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

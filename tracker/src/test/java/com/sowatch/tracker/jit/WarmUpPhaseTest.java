@@ -1,0 +1,57 @@
+package com.sowatch.tracker.jit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class WarmUpPhaseTest {
+  private final WarmUpPhase phase = new WarmUpPhase(() -> true);
+
+  @Test
+  void smallReplicaNeedsNoWarmUp() {
+    phase.startIfNeeded(WarmUpPhase.MIN_RECORD_COUNT - 1, this::runUntilEnded);
+
+    assertThat(phase.isRunning()).isFalse();
+  }
+
+  @Test
+  void leadershipEndsTheWarmUpForGood() throws Exception {
+    var exit = new CompletableFuture<Boolean>();
+    phase.startIfNeeded(
+        WarmUpPhase.MIN_RECORD_COUNT,
+        () -> {
+          runUntilEnded();
+          exit.complete(true);
+        });
+    assertThat(phase.isRunning()).isTrue();
+
+    phase.endPhase();
+
+    assertThat(exit.get(1, TimeUnit.MINUTES)).isTrue();
+    phase.startIfNeeded(WarmUpPhase.MIN_RECORD_COUNT, this::runUntilEnded);
+    assertThat(phase.isRunning()).isFalse();
+  }
+
+  @Test
+  void warmUpEndsAlthoughTheCompilerStaysBusy() throws Exception {
+    var thread = new CompletableFuture<Thread>();
+
+    phase.startIfNeeded(
+        WarmUpPhase.MIN_RECORD_COUNT,
+        () -> {
+          thread.complete(Thread.currentThread());
+          phase.awaitCompiler();
+        });
+
+    thread.get().join(60_000);
+    assertThat(phase.isRunning()).isFalse();
+  }
+
+  private void runUntilEnded() {
+    while (phase.awaitCompiler()) {
+      Thread.onSpinWait();
+    }
+  }
+}
