@@ -1,12 +1,12 @@
 # W2: needs without a reply counted as explicit overload
 
-Status: open
+Status: fixed
 
 Found by a model comparing the checks with their history. Every acknowledgement carries a time to return, so a cut of all trackers scored almost 99% "explicit", and the strict assertion skipped the first 50 s.
 
 **Fixed: the weakened checks.** `benchmark-overload` judges replies within 3 s, and `OverloadTest.membersAtThreeTimesCapacityAreAnsweredFromTheStart` asserts them from second 0. The system misses both; that is [K26](K26.md).
 
-**Why `unanswered_share` still misses a cut.** The checker reads only what clients send and receive. An exchange that a cut drops and one that a packet limit drops leave the same history: an acknowledgement with a time to return, and no reply.
-The documented guarantee counts the second as an explicit delay, so its measure must count the first too. `postponed_share` reports both, and the strict checks add it.
+**Fixed: a cut scored as explicit.** One client's history is the same whether a cut or a packet limit dropped its exchange, so the checker was thought unable to tell them apart. The histories of all clients differ:
+a shard under a limit answers others. A need now counts as postponed only if its shard answered any client in the next two seconds. A cut of only some clients still looks like a limit.
 
-**Test.** `OverloadTest.needsDuringACutOfAllTrackersCountAsUnanswered` is an expected failure. K26's test does not cover this: it would pass with a better tracker and the same checker.
+**Tests.** `OverloadTest.needsDuringACutOfAllTrackersCountAsUnanswered` was an expected failure. `AnswerCheckerTest.needIsUnansweredIfItsShardAnswersNobody` has the rule.

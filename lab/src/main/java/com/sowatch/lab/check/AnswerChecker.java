@@ -1,4 +1,5 @@
 package com.sowatch.lab.check;
+import org.agrona.collections.Int2ObjectHashMap;
 
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Exchange;
@@ -11,15 +12,35 @@ import com.sowatch.protocol.Timing;
  *
  * <p>A need without a reply is postponed, not unanswered, if the link's last acknowledgement gave a
  * time to return that is more than 3 s away, and the link sends nothing from then until that time.
- * Its return is a new need, and must come within 3 s of that time.
+ * Its return is a new need, and must come within 3 s of that time. The shard must also have answered
+ * some client while the need waited: a shard that answers nobody is down, not pacing.
  */
 final class AnswerChecker {
   private static final int MAX_WAIT_MS = 3_000;
 
+  // The series of each shard's postponed needs, and of its answers, end with its id.
+  private static final String POSTPONED_PREFIX = "postponed:";
+  private static final String ANSWERED_PREFIX = "answered:";
+
   private final Measurements measurements;
+  private final Int2ObjectHashMap<long[]> answerSeriesByShardId = new Int2ObjectHashMap<>();
 
   AnswerChecker(Measurements measurements) {
     this.measurements = measurements;
+  }
+
+  /** Counts the needs that were postponed during an outage as unanswered. Call after all merges. */
+  static void reclassifyOutages(Measurements merged) {
+    merged.findSeries(POSTPONED_PREFIX).forEach((shardId, postponedCounts) -> {
+      long[] answerCounts = merged.getSeries(ANSWERED_PREFIX + shardId);
+      for (int second = 0; second + 2 < postponedCounts.length; second++) {
+        if (answerCounts[second + 1] + answerCounts[second + 2] == 0) {
+          merged.getSeries(Metric.POSTPONED_NEEDS)[second] -= postponedCounts[second];
+          merged.getSeries(Metric.UNANSWERED_NEEDS)[second] += postponedCounts[second];
+          postponedCounts[second] = 0;
+        }
+      }
+    });
   }
 
   void onExchangeSent(ShardLink link, long nowMs) {
@@ -42,6 +63,9 @@ final class AnswerChecker {
     measurements.add(Metric.ANSWER_NEEDS, link.needStartMs, 1);
     measurements.add(
         isPostponed ? Metric.POSTPONED_NEEDS : Metric.UNANSWERED_NEEDS, link.needStartMs, 1);
+    if (isPostponed) {
+      measurements.add(measurements.getSeries(POSTPONED_PREFIX + link.shardId), link.needStartMs, 1);
+    }
   }
 
   private static long computeDriftMs(ShardLink link) {
@@ -52,6 +76,7 @@ final class AnswerChecker {
   void onAnswered(ShardLink link, Exchange exchange, Reply reply, boolean isServer, long nowMs) {
     long waitMs = nowMs - link.needStartMs;
     countNeed(link.needStartMs, waitMs);
+    measurements.add(findAnswerSeries(link.shardId), nowMs, 1);
     if (reply.paceMs() > 0) {
       measurements.add(Metric.PACED_REPLIES, nowMs, 1);
     }
@@ -95,6 +120,11 @@ final class AnswerChecker {
     if (waitMs > MAX_WAIT_MS) {
       measurements.add(Metric.UNANSWERED_NEEDS, startMs, 1);
     }
+  }
+
+  private long[] findAnswerSeries(int shardId) {
+    return answerSeriesByShardId.computeIfAbsent(
+        shardId, (int id) -> measurements.getSeries(ANSWERED_PREFIX + id));
   }
 
   private void countSourceTime(long gapMs, boolean isServer, long nowMs) {

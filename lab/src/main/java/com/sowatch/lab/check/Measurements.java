@@ -180,6 +180,7 @@ public final class Measurements {
     checker.checkObservations(observations);
     observations.clear();
     StarvationChecker.checkStarvations(this);
+    AnswerChecker.reclassifyOutages(this);
     RefusalAudit.countAvoidableRefusals(this);
     noSourceCounts.clear();
     starvations.clear();

@@ -1,4 +1,5 @@
 package com.sowatch.lab.check;
+import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AnswerCheckerTest {
   private final RunRecorder run = new RunRecorder(new RecorderSettings(0, 100_000, 30, 0, null), 1);
   private final ViewerRecorder viewer = run.getPartition(0).addViewer(1, 0, true, (_, _) -> {}, 0);
+  private final ViewerRecorder bystander = run.getPartition(0).addViewer(2, 0, true, (_, _) -> {}, 0);
   private long sequence;
 
   @ParameterizedTest(name = "{0}")
@@ -34,6 +36,7 @@ class AnswerCheckerTest {
   })
   void needIsPostponedOnlyWhileTheClientObeysAReturnTime(
       String description, int returnDelayMs, String sendTimes, int postponed, int unanswered) {
+    answerBystanderEachSecond();
     receiveAcknowledgement(sendHeartbeat(0), returnDelayMs);
     long sentMs = 0;
     for (String time : sendTimes.split(" ", -1)) {
@@ -50,6 +53,7 @@ class AnswerCheckerTest {
   @CsvSource({"11000, 1, 0", "16000, 0, 1"})
   void needOfAClosedClientIsPostponedOnlyIfItsReturnTimeHadNotExpired(
       long closedMs, int postponed, int unanswered) {
+    answerBystanderEachSecond();
     receiveAcknowledgement(sendHeartbeat(0), 8_000);
     sendHeartbeat(4_000);
     viewer.close(closedMs);
@@ -59,9 +63,30 @@ class AnswerCheckerTest {
     assertThat(measurements.getTotal(Metric.UNANSWERED_NEEDS)).isEqualTo(unanswered);
   }
 
+  @Test
+  void needIsUnansweredIfItsShardAnswersNobody() {
+    receiveAcknowledgement(sendHeartbeat(0), 8_000);
+    sendHeartbeat(4_000);
+    receiveAcknowledgement(sendHeartbeat(12_000), 8_000);
+
+    Measurements measurements = run.finish();
+    assertThat(measurements.getTotal(Metric.POSTPONED_NEEDS)).isZero();
+    assertThat(measurements.getTotal(Metric.UNANSWERED_NEEDS)).isOne();
+  }
+
+  private void answerBystanderEachSecond() {
+    for (long nowMs = 0; nowMs < 40_000; nowMs += 1_000) {
+      receiveAcknowledgement(bystander, sendHeartbeat(bystander, nowMs), 0);
+    }
+  }
+
   private long sendHeartbeat(long nowMs) {
+    return sendHeartbeat(viewer, nowMs);
+  }
+
+  private long sendHeartbeat(ViewerRecorder sender, long nowMs) {
     sequence++;
-    viewer.sendExchange(
+    sender.sendExchange(
         Endpoint.fromIpv4(1, 1),
         new Exchange(0, 7, sequence, Purpose.HEARTBEAT, Stamp.NONE, 1, null, null, Usage.NONE, 0),
         nowMs);
@@ -69,9 +94,13 @@ class AnswerCheckerTest {
   }
 
   private void receiveAcknowledgement(long sentMs, int returnDelayMs) {
+    receiveAcknowledgement(viewer, sentMs, returnDelayMs);
+  }
+
+  private void receiveAcknowledgement(ViewerRecorder recipient, long sentMs, int returnDelayMs) {
     var acknowledgement =
         new Acknowledgement(
             new Stamp(1, 0, 0), true, 4_000, 0, 0, 0, List.of(), List.of(), 0, null, returnDelayMs);
-    viewer.receiveReply(new Reply(0, 7, sequence, acknowledgement, null, null, null), sentMs + 20);
+    recipient.receiveReply(new Reply(0, 7, sequence, acknowledgement, null, null, null), sentMs + 20);
   }
 }

@@ -82,7 +82,6 @@ class OverloadTest {
     assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
   }
 
-  @ExpectedFailure("W2")
   @Test
   void needsDuringACutOfAllTrackersCountAsUnanswered() throws IOException {
     Measurements run =
