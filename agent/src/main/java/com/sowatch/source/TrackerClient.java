@@ -64,6 +64,7 @@ public final class TrackerClient {
   private long lastSequence;
   private long lastReplyMs = Long.MIN_VALUE;
   private int loadPercent;
+  private int capabilities;
   private int slotKilobitsPerSecond;
   private @Nullable Endpoint alternateEndpoint;
   private boolean isSource;
@@ -195,6 +196,11 @@ public final class TrackerClient {
   /** Sets the rate that an upload can expect, by which shards size the windows of leases. */
   public void setSlotRate(long bitsPerSecond) {
     slotKilobitsPerSecond = Numbers.clamp(bitsPerSecond / 1_000, 0, Integer.MAX_VALUE);
+  }
+
+  /** Declares {@code bits} of {@link com.sowatch.protocol.Capabilities} in later exchanges. */
+  public void addCapabilities(int bits) {
+    capabilities |= bits;
   }
 
   void setAlternateEndpoint(@Nullable Endpoint endpoint) {
@@ -405,7 +411,7 @@ public final class TrackerClient {
                 request.demand(),
                 request.usage(),
                 0)
-            .withCacheRole(link.dormancy.getWakeShardId(), link.isCopier);
+            .withCacheRole(link.dormancy.getWakeShardId(), link.isCopier).withCapabilities(capabilities);
   }
 
   private Offer buildOffer(TrackerLink link, long nowMs) {

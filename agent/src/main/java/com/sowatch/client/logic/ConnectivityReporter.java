@@ -24,6 +24,8 @@ final class ConnectivityReporter implements TrackerTransport {
   /** Each tracker sees a dependent mapping at another port. */
   private record ShardCookie(int shardId, long cookie) {}
 
+  final RelayCapacity relayCapacity = new RelayCapacity();
+
   private final ViewerEnvironment environment;
   private final ReachabilityClassifier classifier;
   private final PathTable paths;
@@ -68,7 +70,8 @@ final class ConnectivityReporter implements TrackerTransport {
             findCookie(exchange.shardId()),
             paths.needsRendezvous(),
             localEndpoint,
-            exchange.offer() == null ? null : keyFingerprint);
+            exchange.offer() == null ? null : keyFingerprint,
+            getReachability() == Reachability.OPEN ? relayCapacity.getSlotCount() : 0);
     environment.send(tracker, exchange.withConnectivity(connectivity));
   }
 

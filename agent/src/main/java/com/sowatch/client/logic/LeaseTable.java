@@ -1,5 +1,6 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Cadence;
@@ -75,6 +76,11 @@ final class LeaseTable implements SourceSelector {
       return assignment.ticket().leaseId();
     }
 
+    /** A relayed assignment has a second lease, on its relay. */
+    int getLeaseCount() {
+      return assignment.relay() == null ? 1 : 2;
+    }
+
     boolean canServe(int titleId, int piece, long nowMs) {
       return !isDropped
           && assignment.ticket().titleId() == titleId
@@ -133,6 +139,11 @@ final class LeaseTable implements SourceSelector {
       return connector == null ? null : connector.getOpenPath();
     }
 
+    @Override
+    public @Nullable Relay getRelay() {
+      return assignment.relay();
+    }
+
     boolean isReady() {
       return connector == null || connector.getOpenPath() != null;
     }
@@ -174,6 +185,9 @@ final class LeaseTable implements SourceSelector {
   private boolean hasStartedDirectly;
   private long missedSourceId = Long.MIN_VALUE;
   private long latestMissMs = Long.MIN_VALUE;
+
+  /** The source of the latest relayed path that failed. */
+  private long failedRelayedSourceId = Long.MIN_VALUE;
 
   /** When, in the current poll, a lease first becomes usable for a piece that it was refused. */
   private long retryMs = Long.MAX_VALUE;
@@ -321,19 +335,45 @@ final class LeaseTable implements SourceSelector {
   @Override
   public void discardSource(Source source, @Nullable FailureKind failure, long nowMs) {
     requestSources();
+    Relay relay = source.getRelay();
+    if (relay != null && failure != FailureKind.CORRUPT) {
+      discardCircuit((LeasedSource) source, relay, failure != null, nowMs);
+      return;
+    }
     dropLeases(lease -> lease.getSourceId() == source.getSourceId());
     if (failure != null) {
       confirmFailure(source, failure, nowMs);
     }
   }
 
+  /**
+   * Nothing shows whether the relay or the source has failed, so neither is accused. The viewer avoids
+   * the relay, and the source too once it has failed behind two.
+   */
+  private void discardCircuit(LeasedSource failed, Relay relay, boolean isReported, long nowMs) {
+    dropLeases(lease -> lease == failed);
+    if (isReported) {
+      addFailure(failed.shardId, relay.relayId(), FailureKind.SUSPECTED, nowMs);
+      if (failed.getSourceId() == failedRelayedSourceId) {
+        addFailure(failed.shardId, failed.getSourceId(), FailureKind.SUSPECTED, nowMs);
+      }
+      failedRelayedSourceId = failed.getSourceId();
+    }
+  }
+
   @Override
   public void confirmFailure(Source source, FailureKind failure, long nowMs) {
+    // Encryption is end to end, so only the source can have sent corrupt bytes.
+    if (source.getRelay() == null || failure == FailureKind.CORRUPT) {
+      addFailure(((LeasedSource) source).shardId, source.getSourceId(), failure, nowMs);
+    }
+  }
+
+  private void addFailure(int shardId, long sourceId, FailureKind failure, long nowMs) {
     if (failures.size() == Limits.MAX_FAILURE_COUNT) {
       failures.remove(0);
     }
-    var report = new SourceFailure(source.getSourceId(), failure);
-    failures.add(new PendingFailure(((LeasedSource) source).shardId, report, nowMs));
+    failures.add(new PendingFailure(shardId, new SourceFailure(sourceId, failure), nowMs));
   }
 
   @Override
@@ -373,7 +413,9 @@ final class LeaseTable implements SourceSelector {
     isReplacementNeeded = false;
     List<LeasedSource> listed = new ArrayList<>(list.assignments().size());
     for (Assignment assignment : list.assignments()) {
-      if (hasPendingFailure(shardId, assignment.sourceId())) {
+      Relay relay = assignment.relay();
+      if (hasPendingFailure(shardId, assignment.sourceId())
+          || (relay != null && hasPendingFailure(shardId, relay.relayId()))) {
         isReplacementNeeded = true;
         continue;
       }
@@ -403,9 +445,9 @@ final class LeaseTable implements SourceSelector {
     boolean isListReady = listed.stream().allMatch(LeasedSource::isReady);
     dropLeases(lease -> lease.isReplaced && (isListReady || !lease.isReady()));
     // Transfers under replaced leases can leave no room in an exchange for all the new ones.
-    if (leases.size() > Limits.MAX_HELD_LEASE_COUNT) {
+    if (2 * leases.size() > Limits.MAX_HELD_LEASE_COUNT) {
       long excessCount =
-          leases.stream().filter(lease -> lease.shardId == shardId).count()
+          leases.stream().filter(lease -> lease.shardId == shardId).mapToInt(LeasedSource::getLeaseCount).sum()
               - Limits.MAX_HELD_LEASE_COUNT;
       List<LeasedSource> excess =
           leases.stream()
@@ -422,6 +464,8 @@ final class LeaseTable implements SourceSelector {
       PeerConnector connector = paths.retainConnector(lease.assignment, nowMs);
       disconnectLease(lease);
       lease.connector = connector;
+    } else if (lease.getRelay() != null && lease.connector != null && lease.connector.canCarry(lease.assignment)) {
+      lease.connector.setAssignment(lease.assignment);
     }
   }
 
@@ -532,11 +576,13 @@ final class LeaseTable implements SourceSelector {
       List<LeasedSource> sources, int shardId, int maxCount) {
     List<HeldLease> deliveries = new ArrayList<>(sources.size());
     for (LeasedSource lease : sources) {
-      if (lease.shardId == shardId && deliveries.size() < maxCount) {
-        deliveries.add(
-            new HeldLease(
-                lease.getLeaseId(),
-                Numbers.clamp(Numbers.ceilDiv(lease.deliveredBytes, 1_024), 0, Integer.MAX_VALUE)));
+      if (lease.shardId == shardId && deliveries.size() + lease.getLeaseCount() <= maxCount) {
+        int kibibytes = Numbers.clamp(Numbers.ceilDiv(lease.deliveredBytes, 1_024), 0, Integer.MAX_VALUE);
+        deliveries.add(new HeldLease(lease.getLeaseId(), kibibytes));
+        Relay relay = lease.getRelay();
+        if (relay != null) {
+          deliveries.add(new HeldLease(relay.ticket().leaseId(), kibibytes));
+        }
         lease.deliveredBytes = 0;
       }
     }

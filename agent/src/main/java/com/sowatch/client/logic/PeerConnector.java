@@ -1,5 +1,6 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
@@ -73,8 +74,11 @@ public final class PeerConnector {
     return state == State.FAILED;
   }
 
-  /** Returns what to report once the connector has failed. */
-  public FailureKind getFailure() {
+  /** Returns what to report once the connector has failed, if anything. */
+  public @Nullable FailureKind getFailure() {
+    if (wasOpen && assignment.relay() != null) {
+      return null; // Cancelling a transfer ends a relayed path.
+    }
     if (isNoticeWithheld) {
       return FailureKind.SUSPECTED;
     }
@@ -83,13 +87,14 @@ public final class PeerConnector {
 
   /** Returns whether a notice to the source could help. */
   boolean needsRendezvous() {
-    return isOpening() && assignment.pathKind() != PathKind.TCP;
+    return isOpening() && (assignment.pathKind() != PathKind.TCP || assignment.relay() != null);
   }
 
   /** Returns whether {@code other} names the same process at the same endpoint. */
   boolean canCarry(Assignment other) {
     return state != State.FAILED
         && other.sourceId() == assignment.sourceId()
+        && isSameCircuit(other.relay(), assignment.relay())
         && other.ticket().sourceIncarnation() == assignment.ticket().sourceIncarnation()
         && Objects.equals(other.keyFingerprint(), assignment.keyFingerprint())
         // Each tracker sees a dependent mapping at another port, so an open path has its own.
@@ -101,6 +106,18 @@ public final class PeerConnector {
 
   void setAssignment(Assignment newAssignment) {
     assignment = newAssignment;
+    if (path != null && assignment.relay() != null) {
+      path.setRelay(assignment.relay());
+      environment.renewPath(path);
+    }
+  }
+
+  /** A relayed path carries one lease. */
+  private static boolean isSameCircuit(@Nullable Relay first, @Nullable Relay second) {
+    return first == null || second == null
+        ? first == null && second == null
+        : first.ticket().leaseId() == second.ticket().leaseId()
+            && first.ticket().sourceIncarnation() == second.ticket().sourceIncarnation();
   }
 
   /** Starts, or starts again. */
@@ -231,6 +248,7 @@ public final class PeerConnector {
     closePath();
     boolean isTcp = assignment.pathKind() == PathKind.TCP;
     path = new Path(assignment.sourceId(), endpoint, assignment.keyFingerprint(), isTcp);
+    path.setRelay(assignment.relay());
     if (environment.openPath(path)) {
       setState(State.OPEN, Long.MAX_VALUE);
     } else {

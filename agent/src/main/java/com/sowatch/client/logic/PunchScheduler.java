@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The source's half of a rendezvous: a few punches for each notice that is new, recent and within
+ * The source's half of a rendezvous: a few punches, or a connection to a relay, for each notice that is new, recent and within
  * the rate. Call {@link #poll} after {@link #onNotice}.
  */
 public final class PunchScheduler {
@@ -64,8 +64,13 @@ public final class PunchScheduler {
         && notice.issuedMs() <= nowMs + MAX_NOTICE_LEAD_MS
         && accepted.size() < NOTICES_PER_SLOT * Math.min(slotCount, MAX_COUNTED_SLOTS)
         && accepted.stream().noneMatch(old -> old.notice.equals(notice))) {
-      accepted.add(new AcceptedNotice(notice, nowMs));
+      var entry = new AcceptedNotice(notice, nowMs);
+      accepted.add(entry);
       nextMs = nowMs;
+      if (notice.relayTicket() != null) {
+        entry.punchCount = PUNCH_DELAYS_MS.length;
+        environment.dialRelay(notice.endpoint(), notice.relayTicket());
+      }
     }
   }
 

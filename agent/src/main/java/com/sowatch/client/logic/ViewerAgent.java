@@ -1,5 +1,6 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
@@ -81,7 +82,7 @@ public final class ViewerAgent {
             random,
             nowMs);
     client = requester.getClient();
-    client.setSlotRate(settings.slotBitsPerSecond());
+    setSlotRate(settings.slotBitsPerSecond());
     SwarmMembership membership = requester.getMembership();
     copier =
         settings.copyBytesPerHour() == 0
@@ -199,6 +200,7 @@ public final class ViewerAgent {
   /** Reports the rate that an upload can expect, if that is above the promised one. */
   public void setSlotRate(long bitsPerSecond) {
     client.setSlotRate(bitsPerSecond);
+    connectivity.relayCapacity.setSlotRate(bitsPerSecond);
   }
 
   /**
@@ -221,6 +223,16 @@ public final class ViewerAgent {
   /** See {@link SourceSelector#isStartDirect}, which is true by default. */
   public void setStartDirect(boolean isStartDirect) {
     leaseTable.setStartDirect(isStartDirect);
+  }
+
+  /** Declares that the environment opens relayed paths, and dials relays as a source. */
+  public void enableRelayedPaths() {
+    client.addCapabilities(Capabilities.RELAYED_PATHS);
+  }
+
+  /** Declares that the environment can be a relay. The viewer offers that while it is open. */
+  public void enableRelaying() {
+    connectivity.relayCapacity.enable();
   }
 
   /** Makes the viewer fetch over TCP only, and upload nothing. */
@@ -286,6 +298,7 @@ public final class ViewerAgent {
     boolean isAccepted = fetcher.onTransferFinished(transfer, isVerified, nowMs);
     if (isAccepted) {
       leaseTable.timing.recordPiece(fetcher.isLinkSlow());
+      connectivity.relayCapacity.recordTransfer(transfer, fetcher.isLinkSlow(), nowMs);
       acceptedTransfer = transfer;
     }
     return isAccepted;

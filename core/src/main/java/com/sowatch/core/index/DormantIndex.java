@@ -32,6 +32,7 @@ public final class DormantIndex implements HolderIndex.Visitor {
   private int piece;
 
   private float costLimit;
+  private Predicate<Member> searchFilter;
   private @Nullable Member bestPeer;
   private float bestScore;
 
@@ -39,6 +40,7 @@ public final class DormantIndex implements HolderIndex.Visitor {
   public DormantIndex(Locator locator, Predicate<Member> filter, Predicate<Member> isDisabled) {
     this.isDisabled = isDisabled;
     this.filter = filter;
+    searchFilter = filter;
     this.locator = locator;
   }
 
@@ -112,7 +114,7 @@ public final class DormantIndex implements HolderIndex.Visitor {
     viewer = newViewer;
     piece = firstPiece;
     costLimit = limit;
-
+    searchFilter = filter;
     bestPeer = null;
     bestScore = limit + SHORT_RANGE_WEIGHT;
     if (!viewer.cache.reachability.needsOpenSource()) {
@@ -121,6 +123,16 @@ public final class DormantIndex implements HolderIndex.Visitor {
     if (bestPeer == null || findCost(bestPeer.location.group) > SHORT_RANGE_WEIGHT) {
       searchIndex(createKey(titleId, true), endPiece);
     }
+    return bestPeer;
+  }
+
+  /** Repeats the last {@link #findPeer} among the peers behind NAT, whatever the viewer's class. */
+  public @Nullable Member findFilteredPeer(int titleId, int endPiece, float limit, Predicate<Member> isSuitable) {
+    costLimit = limit;
+    searchFilter = isSuitable;
+    bestPeer = null;
+    bestScore = limit + SHORT_RANGE_WEIGHT;
+    searchIndex(createKey(titleId, false), endPiece);
     return bestPeer;
   }
 
@@ -142,7 +154,7 @@ public final class DormantIndex implements HolderIndex.Visitor {
 
   @Override
   public boolean visitRange(HolderIndex.Entry entry, float score) {
-    if (filter.test(entry.holder)) {
+    if (searchFilter.test(entry.holder)) {
       bestPeer = entry.holder;
       bestScore = score;
     }

@@ -22,6 +22,8 @@ public final class SwarmRegistry {
   private static final int REPORTED_TITLE_COUNT = 8;
   private static final int IDLE_RETENTION_MS = 30_000;
 
+  public final RelayIndex relays = new RelayIndex();
+
   private final Locator locator;
   private final Int2ObjectHashMap<Swarm> swarms = new Int2ObjectHashMap<>();
   private final LargeRecordLimiter largeRecords = new LargeRecordLimiter();
@@ -91,6 +93,7 @@ public final class SwarmRegistry {
         || source.index.isIndexKeyOutdated) {
       removeFromIndexes(source);
     }
+    relays.updatePeer(source, isIndexed && !isBusy, nowMs);
     updateFreeWindow(source, isIndexed && isBusy ? FreeWindow.measureWindow(source) : 0, nowMs);
     if (isIndexed
         && source.index.indexEntries == null
@@ -128,6 +131,7 @@ public final class SwarmRegistry {
   }
 
   public void removeFromIndexes(Member source) {
+    RelayIndex.removePeer(source);
     if (source.index.indexEntries != null) {
       for (HolderIndex.Entry entry : source.index.indexEntries) {
         HolderIndex.removeRange(entry);

@@ -1,5 +1,7 @@
 package com.sowatch.core.lease;
 
+import com.sowatch.protocol.Relay;
+import com.sowatch.core.reachability.RelayTickets;
 import com.sowatch.core.Authenticator;
 import com.sowatch.core.Sender;
 import com.sowatch.core.index.Swarm;
@@ -49,9 +51,9 @@ public final class Assigner {
     for (Lease lease : viewer.account.leases) {
       if (lease.isOfCurrentIncarnation() && !lease.isRetired) {
         ledger.completeNarrowing(lease, nowMs);
-        if (isEarly(lease, demand)
+        if (lease.isOnRelay() || (isEarly(lease, demand)
             && isUsable(lease)
-            && !ClaimBroker.isRerankingDue(lease, nowMs)) {
+            && !ClaimBroker.isRerankingDue(lease, nowMs))) {
           continue;
         }
         // A lease from this very exchange means that its reply was lost.
@@ -103,7 +105,8 @@ public final class Assigner {
       }
       if (!lease.isOfCurrentIncarnation()
           || !isUsable(lease)
-          || viewer.isAvoiding(lease.source, nowMs)) {
+          || viewer.isAvoiding(lease.source, nowMs)
+          || (demand.getMaxListSize() > Relay.MAX_LIST_SIZE && lease.findRelayLease() != null)) {
         continue;
       }
       if (isEarly(lease, demand)) {
@@ -187,7 +190,7 @@ public final class Assigner {
   public SourceList issueList(
       Member viewer, Demand demand, List<Lease> selected, long mapVersion, long nowMs) {
     for (Lease lease : viewer.account.leases) {
-      ledger.setRetired(lease, !selected.contains(lease));
+      ledger.setRetired(lease, !isSelected(lease, selected));
     }
     int maxCostTier = 0;
     for (Lease lease : selected) {
@@ -217,16 +220,22 @@ public final class Assigner {
               0,
               0);
       Sender sender = source.getSender();
-      assignments.add(
+      Assignment assignment =
           PairRules.createAssignment(
                   viewer,
                   source,
                   source.findEndPiece(demand.titleId(), firstPiece),
                   authenticator.signTicket(sender, ticket))
               .withSchedule(
-                  lease.window.isWhole() ? 0 : windows.getTransferMs(source),
+                  lease.window.isWhole() ? 0 : windows.getTransferMs(lease),
                   leadMs / 1_000,
-                  firstPiece - demand.firstPiece()));
+                  firstPiece - demand.firstPiece());
+      if (lease.findRelayLease() instanceof Lease relayLease) {
+        ledger.completeNarrowing(relayLease, nowMs);
+        ledger.renewLease(relayLease, nowMs);
+        assignment = RelayTickets.routeAssignment(assignment, relayLease, authenticator, nowMs);
+      }
+      assignments.add(assignment);
     }
     return new SourceList(mapVersion, demand.titleId(), demand.firstPiece(), assignments);
   }
@@ -255,9 +264,20 @@ public final class Assigner {
     return lease.role == Lease.Role.EARLY && lease.firstPiece > demand.firstPiece();
   }
 
+  private static boolean isSelected(Lease lease, List<Lease> selected) {
+    for (Lease other : selected) {
+      if (other == lease || (other.id | Lease.RELAY_ID_BIT) == lease.id) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isUsable(Lease lease) {
-    return ranker.isRenewable(lease.source)
+    Lease relayLease = lease.findRelayLease();
+    return ranker.isRenewable(lease)
         && LeaseLedger.isRenewable(lease)
+        && (relayLease == null || LeaseLedger.isRenewable(relayLease))
         && windows.countPieces(lease) > 0;
   }
 

@@ -1,5 +1,6 @@
 package com.sowatch.core.lease;
 
+import org.jspecify.annotations.Nullable;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.table.RetentionEpoch;
 import com.sowatch.protocol.Assignment;
@@ -21,6 +22,12 @@ public final class Lease {
   }
 
   static final int NO_EPOCH = -1;
+
+  /**
+   * A relayed assignment is two leases. The one on the relay has the id of the one on the source with
+   * this bit, so their records need no link, and a leader that knows no relays still charges both.
+   */
+  static final long RELAY_ID_BIT = 1L << 34;
 
   public final long id;
   public final Member source;
@@ -83,5 +90,25 @@ public final class Lease {
   /** Returns whether the viewer's latest exchange was granted it. */
   public boolean isFromLatestExchange() {
     return grantedSequence == viewer.session.lastSequence;
+  }
+
+  /** Returns whether {@link #source} only forwards the bytes of another lease. */
+  public boolean isOnRelay() {
+    return (id & RELAY_ID_BIT) != 0;
+  }
+
+  /** Returns the lease on the relay of this lease's path, or null if the path is direct. */
+  public @Nullable Lease findRelayLease() {
+    for (Lease other : viewer.account.leases) {
+      if (other.id == (id | RELAY_ID_BIT) && other != this) {
+        return other;
+      }
+    }
+    return null;
+  }
+
+  public @Nullable Member findRelay() {
+    Lease relayLease = findRelayLease();
+    return relayLease == null ? null : relayLease.source;
   }
 }

@@ -74,7 +74,7 @@ public final class LeaseLedger {
         ShardTable.Kind.LEASE,
         (id, _) -> {
           if (id >>> 35 == idPrefix >>> 35) {
-            idCounter = Math.max(idCounter, id - idPrefix);
+            idCounter = Math.max(idCounter, id & (Lease.RELAY_ID_BIT - 1));
           }
         });
   }
@@ -153,15 +153,25 @@ public final class LeaseLedger {
   }
 
   Lease grantLease(Member source, Member viewer, LeaseWindow window, long nowMs) {
+    idCounter = (idCounter + 1) & (Lease.RELAY_ID_BIT - 1);
+    return addLease(idPrefix | idCounter, source, viewer, window, nowMs);
+  }
+
+  /** Routes the new {@code lease} through {@code relay}, in the same time of each frame. */
+  void grantRelayLease(Lease lease, Member relay, long nowMs) {
+    LeaseWindow window = RelayWindows.toRelayWindow(lease.window, lease.source, relay);
+    addLease(lease.id | Lease.RELAY_ID_BIT, relay, lease.viewer, window, nowMs);
+  }
+
+  private Lease addLease(long id, Member source, Member viewer, LeaseWindow window, long nowMs) {
     if ((window.getCells() & ~source.findFreeCells()) != 0) {
       throw new IllegalStateException(
           "source %d has leases %s and budget %s, which leave no room for %s"
               .formatted(source.peerId, source.account.leased, source.supply.budget, window));
     }
-    idCounter = (idCounter + 1) & ((1L << 35) - 1);
     Lease lease =
         new Lease(
-            idPrefix | idCounter,
+            id,
             source,
             viewer,
             viewer.session.incarnation,
@@ -204,13 +214,19 @@ public final class LeaseLedger {
       lease.window = window;
       lease.isTicketCurrent = false;
       lease.narrowingEndMs = lease.isScheduled ? lease.expiryMs : nowMs + CHARGED_MS;
+      if (lease.findRelayLease() instanceof Lease relayLease) {
+        LeaseWindow relayWindow = RelayWindows.toRelayWindow(window, lease.source, relayLease.source);
+        if ((relayWindow.getCells() & ~relayLease.window.getCells()) == 0) {
+          narrowLease(relayLease, relayWindow, nowMs);
+        }
+      }
     }
   }
 
   /** Makes the lease a whole slot, if the rest of that is free or still charged to it. */
   void widenLease(Lease lease, long nowMs) {
     Member source = lease.source;
-    if ((source.findFreeCells() | lease.chargedWindow.getCells()) == -1L && !lease.isRetired) {
+    if ((source.findFreeCells() | lease.chargedWindow.getCells()) == -1L && !lease.isRetired && !lease.isOnRelay() && lease.findRelayLease() == null) {
       lease.window = LeaseWindow.WHOLE;
       lease.isTicketCurrent = false;
       chargeIssuedWindow(lease, nowMs);
@@ -289,7 +305,7 @@ public final class LeaseLedger {
   }
 
   private void endLease(Lease lease, long nowMs) {
-    if (!lease.source.isServer) {
+    if (!lease.source.isServer && !lease.isOnRelay()) {
       members.recordEndedLease(lease.source, lease.viewer);
     }
     releaseLease(lease, nowMs);

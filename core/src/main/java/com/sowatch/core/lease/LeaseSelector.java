@@ -1,5 +1,7 @@
 package com.sowatch.core.lease;
 
+import com.sowatch.core.ranking.RelaySearch;
+import com.sowatch.protocol.Relay;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.ranking.Ranker;
 import com.sowatch.core.ranking.WindowPlanner;
@@ -42,6 +44,7 @@ final class LeaseSelector {
   private final List<Lease> held;
 
   private final List<Lease> selected = new ArrayList<>(2);
+  private int relayCount;
 
   LeaseSelector(
       Ranker ranker,
@@ -86,7 +89,7 @@ final class LeaseSelector {
       }
       lease.role = Lease.Role.PLAYBACK;
       held.remove(lease);
-      selected.add(lease);
+      selectLease(lease);
       if (!LeadPolicy.isFetchingAhead(lease, windows) && purpose != Purpose.REPAIR) {
         ledger.narrowLease(lease, windows.narrowWindow(lease, missingCount), nowMs);
       }
@@ -102,7 +105,7 @@ final class LeaseSelector {
     if (lease != null && ClaimBroker.getBid(lease, nowMs) == 0) {
       lease.role = Lease.Role.PLAYBACK;
       claims.setPrice(lease, 0, nowMs);
-      selected.add(lease);
+      selectLease(lease);
     }
   }
 
@@ -120,7 +123,7 @@ final class LeaseSelector {
       }
       bridge.role = Lease.Role.BRIDGE;
       held.remove(bridge);
-      selected.add(bridge);
+      selectLease(bridge);
       gap = windows.findGap(selected, isRepair);
     }
   }
@@ -151,7 +154,7 @@ final class LeaseSelector {
         lease.role = Lease.Role.EARLY;
         lease.firstPiece = plan.firstPiece();
         lease.leadMs = plan.leadMs();
-        selected.add(lease);
+        selectLease(lease);
       }
     }
   }
@@ -160,6 +163,7 @@ final class LeaseSelector {
       EarlyFetchPlanner.Plan plan, Demand earlyDemand, @Nullable Lease current) {
     if (current != null
         && (plan.holder() == null || plan.holder() == current.source)
+        && (current.findRelayLease() == null || relayCount < Relay.MAX_COUNT_PER_LIST)
         && ranker.findEndPiece(current.source) >= earlyDemand.getEndPiece()) {
       if (ClaimBroker.getBid(current, nowMs) > 0) {
         return null;
@@ -202,7 +206,15 @@ final class LeaseSelector {
       extra.role = Lease.Role.PREFETCH;
       extra.leadMs = best.leadMs;
       claims.setPrice(extra, 0, nowMs);
-      selected.add(extra);
+      selectLease(extra);
+    }
+  }
+
+  private void selectLease(Lease lease) {
+    selected.add(lease);
+    if (lease.findRelayLease() != null && ++relayCount == Relay.MAX_COUNT_PER_LIST) {
+      ranker.getRelaySearch().disable();
+      held.removeIf(other -> other.findRelayLease() != null);
     }
   }
 
@@ -256,12 +268,13 @@ final class LeaseSelector {
           isReranking ? ranker.findSource(score) : ranker.findPeer(Float.POSITIVE_INFINITY);
     } else {
       // A viewer with a near server can yield its peer to one whose servers are all distant.
-      alternative = ranker.findOtherSource(source);
+      alternative = ranker.findOtherSource(lease);
     }
     float loss =
         alternative == null || alternative == source
             ? Float.POSITIVE_INFINITY
-            : ranker.scoreSource(alternative) - score;
+            : ranker.scoreSource(alternative) + (ranker.isEligible(alternative) ? 0 : RelaySearch.RELAY_PRICE)
+                - score - (lease.findRelayLease() == null ? 0 : RelaySearch.RELAY_PRICE);
     float margin = SWITCH_MARGIN + (alternative == null ? 0 : ranker.priceWindow(alternative));
     Lease better =
         loss < ClaimBroker.getBid(lease, nowMs) - margin ? grantLease(alternative) : null;
@@ -282,10 +295,15 @@ final class LeaseSelector {
   }
 
   private @Nullable Lease grantLease(@Nullable Member source) {
-    LeaseWindow window =
-        source == null || !ranker.isEligible(source) ? null : windows.findWindow(source);
-    if (source == null
-        || window == null
+    if (source == null) {
+      return null;
+    }
+    boolean isDirect = ranker.isEligible(source);
+    Member relay = isDirect ? null : ranker.getRelaySearch().findRelay(source);
+    windows.setRelay(relay);
+    LeaseWindow window = isDirect || relay != null ? windows.findWindow(source) : null;
+    windows.setRelay(null);
+    if (window == null
         || viewer.account.leases.length >= MAX_LEASES_PER_VIEWER
         || !(source.isServer || ledger.hasRoomForPeerLease())) {
       return null;
@@ -298,6 +316,9 @@ final class LeaseSelector {
     }
     Lease lease = ledger.grantLease(source, viewer, window, nowMs);
     lease.leadMs = Assignment.DEFAULT_LEAD_MS;
+    if (relay != null) {
+      ledger.grantRelayLease(lease, relay, nowMs);
+    }
     return lease;
   }
 }

@@ -1,5 +1,6 @@
 package com.sowatch.core.member;
 
+import com.sowatch.core.reachability.RelayState;
 import com.sowatch.core.Sender;
 import com.sowatch.core.index.IndexState;
 import com.sowatch.core.index.Location;
@@ -27,6 +28,7 @@ public final class Member {
   public final long peerId;
   public final Session session = new Session();
   public final PathState path = new PathState();
+  public final RelayState relay = new RelayState();
   public final Location location = new Location();
   public final SourceRecord record = new SourceRecord();
   public final Supply supply = new Supply();

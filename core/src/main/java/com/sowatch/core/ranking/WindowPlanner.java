@@ -4,6 +4,7 @@ import static com.sowatch.protocol.LeaseWindow.CELLS_PER_FRAME;
 import static com.sowatch.protocol.LeaseWindow.CELL_MS;
 import static com.sowatch.protocol.LeaseWindow.FRAME_MS;
 
+import com.sowatch.core.lease.RelayWindows;
 import com.sowatch.core.lease.Lease;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.PieceRanges;
@@ -36,6 +37,9 @@ public final class WindowPlanner {
 
   private static final int MAX_CHECKED_PIECE_COUNT = 16;
 
+  /** What a second hop adds to the round trips before a first byte. */
+  private static final int RELAY_SETUP_MS = 25;
+
   /** The price of a source that supplies none of the wanted pieces, or that needs a bridge. */
   private static final float PARTIAL_PRICE = 0.2f;
 
@@ -50,6 +54,7 @@ public final class WindowPlanner {
   private int minCount;
   private int startMs;
   private boolean isStartRequired;
+  private @Nullable Member relay;
 
   void beginRequest(Demand newDemand, long newNowMs) {
     demand = newDemand;
@@ -64,6 +69,11 @@ public final class WindowPlanner {
     minCount = minPieceCount;
     startMs = inMs;
     isStartRequired = isRequired;
+  }
+
+  /** Until the next call, windows on any source are sought through {@code newRelay}, if not null. */
+  public void setRelay(@Nullable Member newRelay) {
+    relay = newRelay;
   }
 
   /** Returns the capacity that playback needs. */
@@ -82,17 +92,27 @@ public final class WindowPlanner {
   }
 
   /** Returns the time of one transfer from {@code source}; 0 if it must be a whole slot. */
-  public int getTransferMs(Member source) {
+  private int getTransferMs(Member source, @Nullable Member via) {
     int rate = source.supply.slotKilobitsPerSecond;
+    rate = via == null ? rate : Math.min(rate, via.supply.slotKilobitsPerSecond);
     if (cadence == null || rate == 0) {
       return 0;
     }
     long uplinkMs = 8L * cadence.pieceBytes() / rate;
-    return (int) Math.min(FRAME_MS, Math.max(uplinkMs, cadence.downlinkMs()) + cadence.setupMs());
+    int setupMs = cadence.setupMs() + (via == null ? 0 : RELAY_SETUP_MS);
+    return (int) Math.min(FRAME_MS, Math.max(uplinkMs, cadence.downlinkMs()) + setupMs);
+  }
+
+  private int getTransferMs(Member source) {
+    return getTransferMs(source, relay);
+  }
+
+  public int getTransferMs(Lease lease) {
+    return getTransferMs(lease.source, lease.findRelay());
   }
 
   public int countPieces(Lease lease) {
-    return countPieces(lease.source, lease.window);
+    return countPieces(getTransferMs(lease), lease.window);
   }
 
   public int countPieces(List<Lease> leases) {
@@ -103,8 +123,7 @@ public final class WindowPlanner {
     return count;
   }
 
-  private int countPieces(Member source, LeaseWindow window) {
-    int transferMs = getTransferMs(source);
+  private int countPieces(int transferMs, LeaseWindow window) {
     if (cadence == null || transferMs == 0) {
       return window.isWhole() ? Math.ceilDiv(getNeededCount(), demand.slotCount()) : 0;
     }
@@ -115,7 +134,10 @@ public final class WindowPlanner {
 
   /** Returns the cells that {@code pieceCount} transfers from {@code source} take. */
   public int countCells(Member source, int pieceCount) {
-    int transferMs = getTransferMs(source);
+    return countCells(getTransferMs(source), pieceCount);
+  }
+
+  private int countCells(int transferMs, int pieceCount) {
     if (cadence == null || transferMs == 0) {
       return CELLS_PER_FRAME;
     }
@@ -161,7 +183,7 @@ public final class WindowPlanner {
 
   /** Returns how many transfers {@code lease} can start within {@code durationMs}. */
   private int countStarts(Lease lease, int durationMs, boolean isRepair) {
-    int transferMs = getTransferMs(lease.source);
+    int transferMs = getTransferMs(lease);
     if (transferMs == 0 || lease.window.isWhole()) {
       return transferMs == 0 ? MAX_CHECKED_PIECE_COUNT : 1 + durationMs / transferMs;
     }
@@ -186,7 +208,7 @@ public final class WindowPlanner {
     if (window == null) {
       return Float.POSITIVE_INFINITY;
     }
-    float missingShare = Math.max(0, 1 - (float) countPieces(source, window) / wantedCount);
+    float missingShare = Math.max(0, 1 - (float) countPieces(getTransferMs(source), window) / wantedCount);
     boolean isTimely =
         window.isWhole() || (findTimelyCells(source) >>> window.firstCell() & 1) == 1;
     return window.isWhole() ? 0 : PARTIAL_PRICE * missingShare + (isTimely ? 0 : LATE_PRICE);
@@ -194,7 +216,7 @@ public final class WindowPlanner {
 
   /** Returns the best free window of {@code source} for what is sought, or null. */
   public @Nullable LeaseWindow findWindow(Member source) {
-    long freeCells = source.findFreeCells();
+    long freeCells = source.findFreeCells() & (relay == null ? -1L : RelayWindows.findFreeCells(source, relay));
     boolean isWholeOnly = isJustAhead(source);
     int cellCount = countCells(source, wantedCount);
     if (freeCells == -1L && (cellCount == CELLS_PER_FRAME || isWholeOnly || demand.isUrgent())) {
@@ -232,7 +254,7 @@ public final class WindowPlanner {
 
   /** Returns the part of the lease's window that {@code pieceCount} pieces need. */
   public LeaseWindow narrowWindow(Lease lease, int pieceCount) {
-    int cellCount = countCells(lease.source, pieceCount);
+    int cellCount = countCells(getTransferMs(lease), pieceCount);
     if (countPieces(lease) <= pieceCount
         || cellCount >= lease.window.cellCount()
         || isJustAhead(lease.source)) {
@@ -267,6 +289,10 @@ public final class WindowPlanner {
       runs = findRuns(~leased.findCellsAbove(level), cellCount);
     }
     runs &= findRuns(source.findFreeCells(), cellCount);
+    if (relay != null) {
+      // Relays are the scarcer kind, so their free runs are kept long.
+      runs = findRuns(RelayWindows.findFreeCells(source, relay), cellCount);
+    }
     long edges = firstCells & runs & ~(Long.rotateLeft(runs, 1) & Long.rotateRight(runs, 1));
     long candidates = edges != 0 ? edges : firstCells & runs;
     int latestCell = findLatestCell(source, startMs);

@@ -1,5 +1,7 @@
 package com.sowatch.core.reachability;
 
+import com.sowatch.core.Authenticator;
+import com.sowatch.protocol.Relay;
 import com.sowatch.core.Batch;
 import com.sowatch.core.lease.Lease;
 import com.sowatch.core.member.Member;
@@ -8,8 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Asks sources to punch toward their viewers. A notice is about a current lease, and names only an
- * endpoint at which that lease's viewer receives, so nobody can direct punches at a third party.
+ * Asks sources to punch toward their viewers, or to dial their relays. A notice is about a current lease, and names only an address at which that lease's viewer or relay receives, so nobody can direct a source at a third party.
  */
 public final class NoticeIssuer {
   private static final int VIEWER_SPACING_MS = 1_000;
@@ -22,9 +23,11 @@ public final class NoticeIssuer {
   private static final int MAX_COUNTED_SLOTS = 16;
 
   private final PairRules rules;
+  private final Authenticator authenticator;
   private List<Batch.AddressedNotice> notices = new ArrayList<>();
 
-  public NoticeIssuer(PairRules rules) {
+  public NoticeIssuer(PairRules rules, Authenticator authenticator) {
+    this.authenticator = authenticator;
     this.rules = rules;
   }
 
@@ -34,9 +37,6 @@ public final class NoticeIssuer {
    * @param isRequested whether to notify those of its other leases too
    */
   public void issueNotices(Member viewer, boolean isRequested, long nowMs) {
-    if (!viewer.path.isOriginProved) {
-      return;
-    }
     for (Lease lease : viewer.account.leases) {
       Member source = lease.source;
       if ((isRequested || lease.isFromLatestExchange())
@@ -44,15 +44,17 @@ public final class NoticeIssuer {
           && !lease.isRetired
           && source.isListable(nowMs)
           && source.path.isOriginAddressProved
-          && rules.needsNotice(viewer, source)
+          && needsNotice(viewer, lease, nowMs)
           && tryChargeNotice(viewer, source, nowMs)) {
+        Lease relayLease = lease.findRelayLease();
         var notice =
             new RendezvousNotice(
                 source.session.incarnation,
                 lease.id,
                 viewer.peerId,
                 nowMs + source.supply.clockOffsetMs,
-                viewer.path.getOrigin());
+                relayLease == null ? viewer.path.getOrigin() : RelayTickets.getEndpoint(relayLease.source),
+                relayLease == null ? null : RelayTickets.issueTicket(relayLease, Relay.SOURCE_END, authenticator, nowMs));
         notices.add(new Batch.AddressedNotice(source.getSender(), notice));
       }
     }
@@ -66,6 +68,14 @@ public final class NoticeIssuer {
     List<Batch.AddressedNotice> taken = notices;
     notices = new ArrayList<>();
     return taken;
+  }
+
+  private boolean needsNotice(Member viewer, Lease lease, long nowMs) {
+    Lease relayLease = lease.findRelayLease();
+    if (relayLease != null) {
+      return lease.source.relay.canDial && !relayLease.isRetired && relayLease.source.isListable(nowMs);
+    }
+    return viewer.path.isOriginProved && !lease.isOnRelay() && rules.needsNotice(viewer, lease.source);
   }
 
   private static boolean tryChargeNotice(Member viewer, Member source, long nowMs) {

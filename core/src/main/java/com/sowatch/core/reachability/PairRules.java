@@ -41,6 +41,16 @@ public final class PairRules {
         && !FailedPairs.hasFailed(viewer, source, nowMs);
   }
 
+  /** Returns whether {@code end} may be the viewer or the source of a relayed path. */
+  public boolean canUseRelay(Member end) {
+    return traversal == Traversal.ON && end.relay.canDial;
+  }
+
+  /** Returns whether the shard can tell {@code source} to dial a relay. */
+  public boolean canSendRelayNotice(Member source) {
+    return canUseRelay(source) && source.path.isOriginAddressProved;
+  }
+
   /** Returns whether a lease may be renewed. Failures with other sources do not end it. */
   public boolean canStayConnected(Member viewer, Member source) {
     Reachability viewerClass =

@@ -42,7 +42,9 @@ public final class UsageProcessor {
     for (Lease lease : viewer.account.leases) {
       int kibibytes =
           Math.min(LeaseLedger.findDeliveredKibibytes(usage, lease), MAX_DELIVERED_KIBIBYTES);
-      if (kibibytes > 0 && lease.source.session.sender != null) {
+      if (kibibytes > 0 && lease.isOnRelay()) {
+        lease.source.relay.recordDelivery();
+      } else if (kibibytes > 0 && lease.source.session.sender != null) {
         recordDelivery(viewer, lease.source, kibibytes * 1_024L, usage, nowMs);
       }
     }
@@ -105,6 +107,9 @@ public final class UsageProcessor {
     for (Lease lease : viewer.account.leases) {
       if (lease.source == source) {
         ledger.setRetired(lease, true);
+        if (lease.isOnRelay()) {
+          source.relay.recordFailure(viewer.peerId, nowMs);
+        }
       }
     }
     if (kind == FailureKind.NO_PATH) {

@@ -1,5 +1,6 @@
 package com.sowatch.core.retention;
 
+import com.sowatch.core.ranking.RelaySearch;
 import com.sowatch.core.index.DormantIndex;
 import com.sowatch.core.index.Locator;
 import com.sowatch.core.lease.Lease;
@@ -82,8 +83,14 @@ final class WakePlanner {
     Member peer =
         dormant.findPeer(
             viewer, demand.titleId(), piece, piece + MIN_PIECE_COUNT, score - WAKE_MARGIN);
+    RelaySearch relays = ranker.getRelaySearch();
+    if ((peer == null || ranker.isCostly(peer)) && relays.hasFreeRelay()) {
+      float limit = peer == null ? score - WAKE_MARGIN : Ranker.COSTLY_SCORE;
+      Member relayed =
+          dormant.findFilteredPeer(demand.titleId(), piece + MIN_PIECE_COUNT, limit, relays::isWorthWaking);
+      peer = relayed == null ? peer : relayed;
+    }
     if (peer != null) {
-
       dormant.removePeer(peer);
       recentWakes.add(new Wake(peer, nowMs));
       peer.cache.unansweredWakeCount++;
@@ -138,7 +145,7 @@ final class WakePlanner {
             ? demand.getEndPiece() + WAKE_PIECE_COUNT
             : -1;
     for (Lease lease : viewer.account.leases) {
-      if (lease.isRetired || !ranker.isRenewable(lease.source)) {
+      if (lease.isRetired || !ranker.isRenewable(lease)) {
         continue;
       }
       Member source = lease.source;
@@ -159,7 +166,7 @@ final class WakePlanner {
     float score = ranker.getServerPrice();
     for (Lease lease : viewer.account.leases) {
       if (!lease.isRetired
-          && ranker.isRenewable(lease.source)
+          && ranker.isRenewable(lease)
           && lease.source.hasPiece(demand.titleId(), piece)) {
         score = Math.min(score, ranker.scoreSource(lease.source));
       }

@@ -1,0 +1,42 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Connectivity;
+import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.Title;
+
+/**
+ * How many transfers a viewer can forward for others. Each takes a slot's rate from its downlink, which
+ * must still carry its own playback. The fastest transfer so far is a lower bound on that link.
+ */
+final class RelayCapacity {
+  /** Playback needs room to catch up. */
+  private static final double PLAYBACK_FACTOR = 2;
+
+  private double peakBytesPerMs;
+  private double playbackBytesPerMs;
+  private double slotBytesPerMs;
+  private boolean isEnabled;
+
+  void enable() {
+    isEnabled = true;
+  }
+
+  void setSlotRate(long bitsPerSecond) {
+    slotBytesPerMs = bitsPerSecond / 8_000.0;
+  }
+
+  /** {@code transfer} has completed a piece. A slow link outdates the earlier measurements. */
+  void recordTransfer(Transfer transfer, boolean isLinkSlow, long nowMs) {
+    double bytesPerMs = (double) transfer.getLength() / Math.max(1, nowMs - transfer.startedMs);
+    peakBytesPerMs = isLinkSlow ? 0 : Math.max(peakBytesPerMs, bytesPerMs);
+    Title title = transfer.getTitle();
+    playbackBytesPerMs = (double) title.pieceBytes() / title.pieceDurationMs();
+  }
+
+  int getSlotCount() {
+    double spareBytesPerMs = peakBytesPerMs - PLAYBACK_FACTOR * playbackBytesPerMs;
+    return isEnabled
+        ? Numbers.clamp((long) (spareBytesPerMs / slotBytesPerMs), 0, Connectivity.MAX_RELAY_SLOT_COUNT)
+        : 0;
+  }
+}
