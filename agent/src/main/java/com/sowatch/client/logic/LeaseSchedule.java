@@ -21,10 +21,10 @@ final class LeaseSchedule {
   private int transferMs;
   private int leadMs;
 
-  /** The source's clock minus the viewer's, too low by the delays of the offer and the reply. */
+  /** The source's clock minus the viewer's, too low by about a round trip to the tracker. */
   private long offsetMs;
 
-  /** Whether that is from a reply that was not delayed, and of which process of the source. */
+  /** Whether a list has set that, and for which process of the source. */
   private boolean isDated;
 
   private long incarnation;
@@ -32,20 +32,17 @@ final class LeaseSchedule {
   /** The sum of the corrections since then. */
   private long postponedMs;
 
-  /** Adopts a list that arrived {@code delayMs} after its request. */
-  void update(Assignment assignment, WindowTiming timing, long delayMs, long receivedMs) {
+  /** Adopts a list whose request was first sent at {@code firstSentMs}. */
+  void update(Assignment assignment, WindowTiming timing, long firstSentMs, long receivedMs) {
     Ticket ticket = assignment.ticket();
-    long newOffsetMs = ticket.expiryMs() - Timing.LEASE_MS - receivedMs;
-    boolean isSameClock = isDated && ticket.sourceIncarnation() == incarnation;
-    if (isSameClock && timing.isPrompt(delayMs)) {
-      timing.recordClockError(Math.abs(newOffsetMs - offsetMs - postponedMs));
+    long newOffsetMs = ticket.expiryMs() - Timing.LEASE_MS - timing.findIssueMs(firstSentMs, receivedMs);
+    if (isDated && ticket.sourceIncarnation() == incarnation) {
+      timing.recordClockError(Math.abs(newOffsetMs - offsetMs - postponedMs), receivedMs);
     }
-    if (!isSameClock || timing.isPrompt(delayMs)) {
-      offsetMs = newOffsetMs;
-      postponedMs = 0;
-      isDated = timing.isPrompt(delayMs);
-      incarnation = ticket.sourceIncarnation();
-    }
+    offsetMs = newOffsetMs;
+    postponedMs = 0;
+    isDated = true;
+    incarnation = ticket.sourceIncarnation();
     window = assignment.ticket().window();
     transferMs = assignment.transferMs();
     leadMs = assignment.leadSeconds() * 1_000;
@@ -100,7 +97,7 @@ final class LeaseSchedule {
     long shiftMs = ageMs + nowMs - startedMs + POSTPONEMENT_STEP_MS;
     offsetMs -= shiftMs;
     postponedMs += shiftMs;
-    timing.recordClockError(2 * postponedMs);
+    timing.recordClockError(2 * postponedMs, nowMs);
     return true;
   }
 

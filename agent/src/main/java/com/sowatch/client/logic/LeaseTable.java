@@ -425,7 +425,7 @@ final class LeaseTable implements SourceSelector {
         leases.add(lease);
       }
       lease.assignment = assignment;
-      lease.schedule.update(assignment, timing, nowMs - firstSentMs, nowMs);
+      lease.schedule.update(assignment, timing, firstSentMs, nowMs);
       lease.setRange(
           list.firstPiece() + assignment.skippedPieceCount(), assignment.endPiece(), firstSentMs);
       lease.expiryMs = firstSentMs + Timing.LEASE_MS;
@@ -513,6 +513,9 @@ final class LeaseTable implements SourceSelector {
 
   void applyAcknowledgement(
       int shardId, Exchange exchange, Acknowledgement acknowledgement, long firstSentMs) {
+    if (exchange.demand() != null) {
+      timing.recordStamp(shardId, acknowledgement.stamp(), firstSentMs);
+    }
     if (!failures.isEmpty()) {
       failures.removeIf(pending ->
           pending.shardId() == shardId && exchange.usage().failures().contains(pending.failure()));

@@ -297,7 +297,7 @@ public final class ViewerAgent {
     }
     boolean isAccepted = fetcher.onTransferFinished(transfer, isVerified, nowMs);
     if (isAccepted) {
-      leaseTable.timing.recordPiece(fetcher.isLinkSlow());
+      leaseTable.timing.recordPiece(fetcher.isLinkSlow(), nowMs);
       connectivity.relayCapacity.recordTransfer(transfer, fetcher.isLinkSlow(), nowMs);
       acceptedTransfer = transfer;
     }

@@ -1,5 +1,6 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Numbers;
@@ -17,20 +18,30 @@ final class WindowTiming {
   /** Two round trips to a source in another ISP. */
   private static final int SETUP_MS = 125;
 
-  /** The wait for a commit, which delays a reply after the tracker has read its clock. */
-  private static final int COMMIT_MS = 40;
+  /** Two datings of a source's clock differ this much without any fault. */
+  private static final int JITTER_MS = 40;
 
-  /** With a more distant tracker, the guard takes too much of a window. */
-  private static final int MAX_ROUND_TRIP_MS = 200;
+  /**
+   * A dating counts from this long after the earliest time of the decision, unless the reply came
+   * sooner. That keeps it on the late side, which is safe for a window's start.
+   */
+  private static final int MAX_LATENESS_MS = 60;
 
   private static final int MAX_CLOCK_MARGIN_MS = 120;
+  private static final int CLOCK_ERROR_VALIDITY_MS = 60_000;
   private static final int OVERRUN_STEP_MS = 60;
+  private static final int OVERRUN_DECAY_MS = 4;
+  private static final int MAX_OVERRUN_MARGIN_MS = 1_000;
 
-  // Both margins shrink with each piece, from at most the limit.
-  private static final int MARGIN_DECAY_MS = 4;
-  private static final int MARGIN_LIMIT_MS = 1_000;
+  private final DecisionClock decisions = new DecisionClock();
+  private long decidedMs = Long.MIN_VALUE;
 
+  /** The median of the last three clock errors, so that one delayed datagram changes nothing. */
   private int clockMarginMs;
+
+  private int latestClockErrorMs;
+  private int previousClockErrorMs;
+  private long clockErrorExpiryMs;
   private int overrunMarginMs;
 
   /** Assumed until the first reply. */
@@ -57,11 +68,17 @@ final class WindowTiming {
 
   /** Returns the part of a window that no transfer is planned in. */
   int getGuardMs() {
-    return Math.min(trackerRoundTripMs, MAX_ROUND_TRIP_MS) + COMMIT_MS + 2 * getClockMarginMs();
+    return Math.min(trackerRoundTripMs, MAX_LATENESS_MS) + JITTER_MS + 2 * getClockMarginMs();
   }
 
-  boolean isPrompt(long replyDelayMs) {
-    return replyDelayMs <= trackerRoundTripMs + 2 * COMMIT_MS;
+  /** Call for each acknowledgement of the shard that issues the lists, before its list. */
+  void recordStamp(int shardId, Stamp stamp, long firstSentMs) {
+    decidedMs = decisions.recordStamp(shardId, stamp, firstSentMs);
+  }
+
+  /** Returns the time to which the tickets of the latest acknowledgement's list refer. */
+  long findIssueMs(long firstSentMs, long receivedMs) {
+    return Math.min(receivedMs, Math.max(firstSentMs, decidedMs) + MAX_LATENESS_MS);
   }
 
   /** Returns whether no transfer would fit the windows that the viewer may still hold. */
@@ -74,19 +91,28 @@ final class WindowTiming {
   }
 
   void recordOverrun() {
-    overrunMarginMs = Math.min(MARGIN_LIMIT_MS, 2 * overrunMarginMs + OVERRUN_STEP_MS);
+    overrunMarginMs = Math.min(MAX_OVERRUN_MARGIN_MS, 2 * overrunMarginMs + OVERRUN_STEP_MS);
   }
 
   /** Two datings of one source's clock differ this much, by drift or by varying delays. */
-  void recordClockError(long errorMs) {
-    clockMarginMs = Numbers.clamp(errorMs - COMMIT_MS, clockMarginMs, MARGIN_LIMIT_MS);
+  void recordClockError(long errorMs, long nowMs) {
+    int excessMs = Numbers.clamp(errorMs - JITTER_MS, 0, Integer.MAX_VALUE);
+    clockMarginMs =
+        Numbers.clamp(excessMs, Math.min(latestClockErrorMs, previousClockErrorMs), Math.max(latestClockErrorMs, previousClockErrorMs));
+    previousClockErrorMs = latestClockErrorMs;
+    latestClockErrorMs = excessMs;
+    clockErrorExpiryMs = nowMs + CLOCK_ERROR_VALIDITY_MS;
   }
 
   /** A piece has been accepted, and the downlink has been measured anew. */
-  void recordPiece(boolean isSlow) {
+  void recordPiece(boolean isSlow, long nowMs) {
     isLinkSlow = isSlow;
-    clockMarginMs = Math.max(0, clockMarginMs - MARGIN_DECAY_MS);
-    overrunMarginMs = Math.max(0, overrunMarginMs - MARGIN_DECAY_MS);
+    overrunMarginMs = Math.max(0, overrunMarginMs - OVERRUN_DECAY_MS);
+    if (nowMs >= clockErrorExpiryMs) {
+      clockMarginMs = 0;
+      latestClockErrorMs = 0;
+      previousClockErrorMs = 0;
+    }
   }
 
   void setTrackerRoundTripMs(int roundTripMs) {
@@ -113,8 +139,7 @@ final class WindowTiming {
         || intervalMs > Cadence.MAX_START_MS
         || queue.getMaxLeadMs() < 2 * LeaseWindow.FRAME_MS
         || isLinkSlow
-        || clockMarginMs > MAX_CLOCK_MARGIN_MS
-        || trackerRoundTripMs > MAX_ROUND_TRIP_MS) {
+        || clockMarginMs > MAX_CLOCK_MARGIN_MS) {
       return null;
     }
     int pieceBytes = queue.title.pieceBytes();

@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a source offered this leader in its latest exchange with a fresh echo. */
 public final class Supply {
+  /** A sample that is lower by more than this is of another clock, or shows drift. */
+  private static final int MAX_OFFER_DELAY_MS = 400;
+
+  private static final int OFFSET_DECAY_MS = 10;
+
   public long listableUntilMs = Member.NEVER;
 
   /** When the source will have missed a heartbeat. */
@@ -31,7 +36,7 @@ public final class Supply {
 
   public int loadPercent;
 
-  /** The source's clock minus the leader's, too low by the delay of the last exchange. */
+  /** The source's clock minus the leader's, too low by the delay of a recent exchange. */
   public long clockOffsetMs;
 
   public int recentDemand;
@@ -45,5 +50,11 @@ public final class Supply {
       budget = newBudget;
       leaseLimit = newLeaseLimit;
     }
+  }
+
+  /** A delayed offer makes {@code sampleMs} too low, so the offset follows a fall only slowly. */
+  public void updateClockOffset(long sampleMs) {
+    long excessMs = clockOffsetMs - OFFSET_DECAY_MS - sampleMs;
+    clockOffsetMs = sampleMs + (excessMs > 0 && excessMs <= MAX_OFFER_DELAY_MS ? excessMs : 0);
   }
 }
