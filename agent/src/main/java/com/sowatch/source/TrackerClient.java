@@ -411,7 +411,8 @@ public final class TrackerClient {
                 request.demand(),
                 request.usage(),
                 0)
-            .withCacheRole(link.dormancy.getWakeShardId(), link.isCopier).withCapabilities(capabilities);
+            .withCacheRole(link.dormancy.getWakeShardId(), link.isCopier)
+            .withCapabilities(capabilities);
   }
 
   private Offer buildOffer(TrackerLink link, long nowMs) {

@@ -23,6 +23,7 @@ import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A client whose every exchange the test chooses. It holds the leases of its latest list. */
@@ -54,6 +55,9 @@ final class ScriptedClient {
   @Nullable KeyFingerprint keyFingerprint;
   long mappingCookie;
   boolean isRendezvousRequested;
+  int relaySlotCount;
+  int capabilities = Capabilities.NONE;
+  long clockOffsetMs = 500_000;
 
   /** Null for a client that reports no connectivity. */
   private @Nullable Reachability reachability;
@@ -174,7 +178,7 @@ final class ScriptedClient {
                 slotCount - recalledSlotCount,
                 slotCount,
                 loadPercent,
-                fixture.nowMs + 500_000,
+                fixture.nowMs + clockOffsetMs,
                 update,
                 alternateEndpoint,
                 extraCells,
@@ -195,10 +199,15 @@ final class ScriptedClient {
         reachability == null
             ? null
             : new Connectivity(
-                reachability, mappingCookie, isRendezvousRequested, localEndpoint, keyFingerprint),
+                reachability,
+                mappingCookie,
+                isRendezvousRequested,
+                localEndpoint,
+                keyFingerprint,
+                relaySlotCount),
         wakeShardId,
         false,
-        Capabilities.NONE);
+        capabilities);
   }
 
   Reply send(Exchange exchange) {
@@ -214,7 +223,11 @@ final class ScriptedClient {
     if (reply.list() != null) {
       leases =
           reply.list().assignments().stream()
-              .map(assignment -> new HeldLease(assignment.ticket().leaseId(), 0))
+              .flatMap(assignment ->
+                  assignment.relay() == null
+                      ? Stream.of(assignment.ticket())
+                      : Stream.of(assignment.ticket(), assignment.relay().ticket()))
+              .map(ticket -> new HeldLease(ticket.leaseId(), 0))
               .toList();
     }
     return reply;

@@ -35,7 +35,8 @@ final class LeaseSchedule {
   /** Adopts a list whose request was first sent at {@code firstSentMs}. */
   void update(Assignment assignment, WindowTiming timing, long firstSentMs, long receivedMs) {
     Ticket ticket = assignment.ticket();
-    long newOffsetMs = ticket.expiryMs() - Timing.LEASE_MS - timing.findIssueMs(firstSentMs, receivedMs);
+    long newOffsetMs =
+        ticket.expiryMs() - Timing.LEASE_MS - timing.findIssueMs(firstSentMs, receivedMs);
     if (isDated && ticket.sourceIncarnation() == incarnation) {
       timing.recordClockError(Math.abs(newOffsetMs - offsetMs - postponedMs), receivedMs);
     }

@@ -1,6 +1,5 @@
 package com.sowatch.client.logic;
 
-import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Cadence;
@@ -13,6 +12,7 @@ import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.RangeExtension;
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Ticket;
@@ -23,16 +23,13 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The assignments that a viewer holds, and the failures that it has yet to report. */
+/** The assignments that a viewer holds. */
 final class LeaseTable implements SourceSelector {
   /** About the notice that a source gives before it evicts a piece. */
   private static final int FORMER_RANGE_MS = 12_000;
 
   /** A demand that moves further than this is for another read position. */
   private static final int MAX_ADVANCE_PIECE_COUNT = 3;
-
-  /** A failure that no tracker has acknowledged in this time may be the viewer's own outage. */
-  private static final int MAX_REPORT_AGE_MS = 6_000;
 
   /** A due piece waits this long, and the guard, for a window before it asks for another. */
   private static final int MAX_WINDOW_WAIT_MS = Cadence.START_TOLERANCE_MS + LeaseWindow.CELL_MS;
@@ -56,6 +53,7 @@ final class LeaseTable implements SourceSelector {
     long rangeMs;
     long expiryMs;
     long deliveredBytes;
+    boolean hasDelivered;
     boolean isBusy;
 
     /** It gets no new transfer, and is given up when its current one ends. */
@@ -164,8 +162,6 @@ final class LeaseTable implements SourceSelector {
     }
   }
 
-  private record PendingFailure(int shardId, SourceFailure failure, long timeMs) {}
-
   final PathTable paths;
   final WindowTiming timing = new WindowTiming();
 
@@ -174,7 +170,7 @@ final class LeaseTable implements SourceSelector {
   /** Leases that were given up with bytes that are yet to be reported. */
   private final List<LeasedSource> releasedLeases = new ArrayList<>(0);
 
-  private final List<PendingFailure> failures = new ArrayList<>(0);
+  private final FailureReports failures = new FailureReports();
 
   // The first piece, in the current poll, that needs a source and that no lease can serve.
   private int blockedPiece = -1;
@@ -185,9 +181,6 @@ final class LeaseTable implements SourceSelector {
   private boolean hasStartedDirectly;
   private long missedSourceId = Long.MIN_VALUE;
   private long latestMissMs = Long.MIN_VALUE;
-
-  /** The source of the latest relayed path that failed. */
-  private long failedRelayedSourceId = Long.MIN_VALUE;
 
   /** When, in the current poll, a lease first becomes usable for a piece that it was refused. */
   private long retryMs = Long.MAX_VALUE;
@@ -329,6 +322,7 @@ final class LeaseTable implements SourceSelector {
     LeasedSource lease = (LeasedSource) source;
     lease.isBusy = false;
     lease.deliveredBytes += deliveredBytes;
+    lease.hasDelivered |= deliveredBytes > 0;
     dropLeases(ignored -> false);
   }
 
@@ -337,7 +331,10 @@ final class LeaseTable implements SourceSelector {
     requestSources();
     Relay relay = source.getRelay();
     if (relay != null && failure != FailureKind.CORRUPT) {
-      discardCircuit((LeasedSource) source, relay, failure != null, nowMs);
+      dropLeases(lease -> lease == source);
+      if (failure != null) {
+        failures.addCircuitFailure(((LeasedSource) source).shardId, source.getSourceId(), relay, nowMs);
+      }
       return;
     }
     dropLeases(lease -> lease.getSourceId() == source.getSourceId());
@@ -346,34 +343,12 @@ final class LeaseTable implements SourceSelector {
     }
   }
 
-  /**
-   * Nothing shows whether the relay or the source has failed, so neither is accused. The viewer avoids
-   * the relay, and the source too once it has failed behind two.
-   */
-  private void discardCircuit(LeasedSource failed, Relay relay, boolean isReported, long nowMs) {
-    dropLeases(lease -> lease == failed);
-    if (isReported) {
-      addFailure(failed.shardId, relay.relayId(), FailureKind.SUSPECTED, nowMs);
-      if (failed.getSourceId() == failedRelayedSourceId) {
-        addFailure(failed.shardId, failed.getSourceId(), FailureKind.SUSPECTED, nowMs);
-      }
-      failedRelayedSourceId = failed.getSourceId();
-    }
-  }
-
   @Override
   public void confirmFailure(Source source, FailureKind failure, long nowMs) {
     // Encryption is end to end, so only the source can have sent corrupt bytes.
     if (source.getRelay() == null || failure == FailureKind.CORRUPT) {
-      addFailure(((LeasedSource) source).shardId, source.getSourceId(), failure, nowMs);
+      failures.addFailure(((LeasedSource) source).shardId, source.getSourceId(), failure, nowMs);
     }
-  }
-
-  private void addFailure(int shardId, long sourceId, FailureKind failure, long nowMs) {
-    if (failures.size() == Limits.MAX_FAILURE_COUNT) {
-      failures.remove(0);
-    }
-    failures.add(new PendingFailure(shardId, new SourceFailure(sourceId, failure), nowMs));
   }
 
   @Override
@@ -413,9 +388,7 @@ final class LeaseTable implements SourceSelector {
     isReplacementNeeded = false;
     List<LeasedSource> listed = new ArrayList<>(list.assignments().size());
     for (Assignment assignment : list.assignments()) {
-      Relay relay = assignment.relay();
-      if (hasPendingFailure(shardId, assignment.sourceId())
-          || (relay != null && hasPendingFailure(shardId, relay.relayId()))) {
+      if (failures.containsSourceOrRelay(shardId, assignment)) {
         isReplacementNeeded = true;
         continue;
       }
@@ -447,7 +420,10 @@ final class LeaseTable implements SourceSelector {
     // Transfers under replaced leases can leave no room in an exchange for all the new ones.
     if (2 * leases.size() > Limits.MAX_HELD_LEASE_COUNT) {
       long excessCount =
-          leases.stream().filter(lease -> lease.shardId == shardId).mapToInt(LeasedSource::getLeaseCount).sum()
+          leases.stream()
+                  .filter(lease -> lease.shardId == shardId)
+                  .mapToInt(LeasedSource::getLeaseCount)
+                  .sum()
               - Limits.MAX_HELD_LEASE_COUNT;
       List<LeasedSource> excess =
           leases.stream()
@@ -464,7 +440,9 @@ final class LeaseTable implements SourceSelector {
       PeerConnector connector = paths.retainConnector(lease.assignment, nowMs);
       disconnectLease(lease);
       lease.connector = connector;
-    } else if (lease.getRelay() != null && lease.connector != null && lease.connector.canCarry(lease.assignment)) {
+    } else if (lease.getRelay() != null
+        && lease.connector != null
+        && lease.connector.canCarry(lease.assignment)) {
       lease.connector.setAssignment(lease.assignment);
     }
   }
@@ -493,7 +471,9 @@ final class LeaseTable implements SourceSelector {
       }
     }
     if (failed != null && failed.connector != null) {
-      discardSource(failed, failed.connector.getFailure(), nowMs);
+      // Cancelling a transfer ends a relayed path.
+      boolean isExcused = failed.getRelay() != null && failed.hasDelivered;
+      discardSource(failed, isExcused ? null : failed.connector.getFailure(), nowMs);
       updatePaths(nowMs);
     } else if (hasReplaced && isListReady) {
       dropLeases(lease -> lease.isReplaced);
@@ -516,10 +496,7 @@ final class LeaseTable implements SourceSelector {
     if (exchange.demand() != null) {
       timing.recordStamp(shardId, acknowledgement.stamp(), firstSentMs);
     }
-    if (!failures.isEmpty()) {
-      failures.removeIf(pending ->
-          pending.shardId() == shardId && exchange.usage().failures().contains(pending.failure()));
-    }
+    failures.removeAcknowledged(shardId, exchange.usage().failures());
     for (RangeExtension extension : acknowledgement.extensions()) {
       LeasedSource lease = findLease(shardId, extension.leaseId());
       if (lease != null
@@ -538,7 +515,7 @@ final class LeaseTable implements SourceSelector {
 
   void forgetShard(int shardId) {
     dropLeases(lease -> lease.shardId == shardId);
-    failures.removeIf(pending -> pending.shardId() == shardId);
+    failures.forgetShard(shardId);
   }
 
   /** Returns the earliest expiry among the shard's current leases; the maximum if it has none. */
@@ -565,10 +542,10 @@ final class LeaseTable implements SourceSelector {
       released = takeDeliveries(releasedLeases, shardId, Limits.MAX_HELD_LEASE_COUNT - held.size());
       releasedLeases.removeIf(lease -> lease.shardId == shardId || nowMs >= lease.expiryMs);
     }
-    failures.replaceAll(pending -> downgradeOldReport(pending, nowMs));
+    failures.downgradeOldReports(nowMs);
     return new Usage(
         held,
-        getFailures(shardId),
+        failures.getFailures(shardId),
         counts.pieceCount(),
         counts.latePieceCount(),
         counts.directKibibytes(),
@@ -580,7 +557,8 @@ final class LeaseTable implements SourceSelector {
     List<HeldLease> deliveries = new ArrayList<>(sources.size());
     for (LeasedSource lease : sources) {
       if (lease.shardId == shardId && deliveries.size() + lease.getLeaseCount() <= maxCount) {
-        int kibibytes = Numbers.clamp(Numbers.ceilDiv(lease.deliveredBytes, 1_024), 0, Integer.MAX_VALUE);
+        int kibibytes =
+            Numbers.clamp(Numbers.ceilDiv(lease.deliveredBytes, 1_024), 0, Integer.MAX_VALUE);
         deliveries.add(new HeldLease(lease.getLeaseId(), kibibytes));
         Relay relay = lease.getRelay();
         if (relay != null) {
@@ -592,31 +570,8 @@ final class LeaseTable implements SourceSelector {
     return deliveries;
   }
 
-  private static PendingFailure downgradeOldReport(PendingFailure pending, long nowMs) {
-    FailureKind kind = pending.failure().kind();
-    if (nowMs - pending.timeMs() < MAX_REPORT_AGE_MS
-        || (kind != FailureKind.UNREACHABLE
-            && kind != FailureKind.SLOW
-            && kind != FailureKind.NO_PATH)) {
-      return pending;
-    }
-    var suspicion = new SourceFailure(pending.failure().sourceId(), FailureKind.SUSPECTED);
-    return new PendingFailure(pending.shardId(), suspicion, pending.timeMs());
-  }
-
   List<SourceFailure> getFailures(int shardId) {
-    return failures.isEmpty()
-        ? List.of()
-        : failures.stream()
-            .filter(pending -> pending.shardId() == shardId)
-            .map(PendingFailure::failure)
-            .toList();
-  }
-
-  /** Another shard would never learn of the failure, and would list the source again and again. */
-  private boolean hasPendingFailure(int shardId, long sourceId) {
-    return !failures.isEmpty()
-        && getFailures(shardId).stream().anyMatch(failure -> failure.sourceId() == sourceId);
+    return failures.getFailures(shardId);
   }
 
   private void dropLeases(Predicate<LeasedSource> isDropped) {

@@ -355,6 +355,10 @@ final class LinkEstimator {
     return Math.max(0, trackerRoundTripMs);
   }
 
+  int getSourceRoundTripMs() {
+    return sourceRoundTripMs;
+  }
+
   int getRoundTripMs() {
     return Math.min(Math.max(trackerRoundTripMs, sourceRoundTripMs), MAX_ROUND_TRIP_MS);
   }

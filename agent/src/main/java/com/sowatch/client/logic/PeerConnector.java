@@ -1,10 +1,10 @@
 package com.sowatch.client.logic;
 
-import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.PathKind;
+import com.sowatch.protocol.Relay;
 import java.security.SecureRandom;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -74,11 +74,8 @@ public final class PeerConnector {
     return state == State.FAILED;
   }
 
-  /** Returns what to report once the connector has failed, if anything. */
-  public @Nullable FailureKind getFailure() {
-    if (wasOpen && assignment.relay() != null) {
-      return null; // Cancelling a transfer ends a relayed path.
-    }
+  /** Returns what to report once the connector has failed. */
+  public FailureKind getFailure() {
     if (isNoticeWithheld) {
       return FailureKind.SUSPECTED;
     }

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The source's half of a rendezvous: a few punches, or a connection to a relay, for each notice that is new, recent and within
- * the rate. Call {@link #poll} after {@link #onNotice}.
+ * The source's half of a rendezvous: a few punches, or a connection to a relay, for each notice
+ * that is new, recent and within the rate. Call {@link #poll} after {@link #onNotice}.
  */
 public final class PunchScheduler {
   /**

@@ -5,8 +5,9 @@ import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Title;
 
 /**
- * How many transfers a viewer can forward for others. Each takes a slot's rate from its downlink, which
- * must still carry its own playback. The fastest transfer so far is a lower bound on that link.
+ * How many transfers a viewer can forward for others. Each takes a slot's rate from its downlink,
+ * which must still carry its own playback. The fastest transfer so far is a lower bound on that
+ * link.
  */
 final class RelayCapacity {
   /** Playback needs room to catch up. */
@@ -36,7 +37,8 @@ final class RelayCapacity {
   int getSlotCount() {
     double spareBytesPerMs = peakBytesPerMs - PLAYBACK_FACTOR * playbackBytesPerMs;
     return isEnabled
-        ? Numbers.clamp((long) (spareBytesPerMs / slotBytesPerMs), 0, Connectivity.MAX_RELAY_SLOT_COUNT)
+        ? Numbers.clamp(
+            (long) (spareBytesPerMs / slotBytesPerMs), 0, Connectivity.MAX_RELAY_SLOT_COUNT)
         : 0;
   }
 }

@@ -1,7 +1,7 @@
 package com.sowatch.client.logic;
 
-import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.KeyFingerprint;

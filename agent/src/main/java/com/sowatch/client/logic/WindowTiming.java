@@ -1,15 +1,14 @@
 package com.sowatch.client.logic;
 
-import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The margins with which a viewer asks for lease windows and uses them. A transfer that overruns
- * its window lengthens later ones. A viewer that cannot date its sources' clocks, or whose link is
- * slow, asks for whole slots.
+ * its window lengthens later ones. A viewer that cannot date its sources' clocks, or whose link is slow or long, asks for whole slots.
  */
 final class WindowTiming {
   /** Timers fire late, and a transfer's plan includes its last bytes' way to the viewer. */
@@ -26,6 +25,9 @@ final class WindowTiming {
    * sooner. That keeps it on the late side, which is safe for a window's start.
    */
   private static final int MAX_LATENESS_MS = 60;
+
+  /** On a longer path, slow start takes too much of a window. */
+  private static final int MAX_SOURCE_ROUND_TRIP_MS = 200;
 
   private static final int MAX_CLOCK_MARGIN_MS = 120;
   private static final int CLOCK_ERROR_VALIDITY_MS = 60_000;
@@ -98,7 +100,10 @@ final class WindowTiming {
   void recordClockError(long errorMs, long nowMs) {
     int excessMs = Numbers.clamp(errorMs - JITTER_MS, 0, Integer.MAX_VALUE);
     clockMarginMs =
-        Numbers.clamp(excessMs, Math.min(latestClockErrorMs, previousClockErrorMs), Math.max(latestClockErrorMs, previousClockErrorMs));
+        Numbers.clamp(
+            excessMs,
+            Math.min(latestClockErrorMs, previousClockErrorMs),
+            Math.max(latestClockErrorMs, previousClockErrorMs));
     previousClockErrorMs = latestClockErrorMs;
     latestClockErrorMs = excessMs;
     clockErrorExpiryMs = nowMs + CLOCK_ERROR_VALIDITY_MS;
@@ -139,7 +144,7 @@ final class WindowTiming {
         || intervalMs > Cadence.MAX_START_MS
         || queue.getMaxLeadMs() < 2 * LeaseWindow.FRAME_MS
         || isLinkSlow
-        || clockMarginMs > MAX_CLOCK_MARGIN_MS) {
+        || clockMarginMs > MAX_CLOCK_MARGIN_MS || queue.link.getSourceRoundTripMs() > MAX_SOURCE_ROUND_TRIP_MS) {
       return null;
     }
     int pieceBytes = queue.title.pieceBytes();

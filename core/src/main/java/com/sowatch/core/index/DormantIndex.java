@@ -127,7 +127,8 @@ public final class DormantIndex implements HolderIndex.Visitor {
   }
 
   /** Repeats the last {@link #findPeer} among the peers behind NAT, whatever the viewer's class. */
-  public @Nullable Member findFilteredPeer(int titleId, int endPiece, float limit, Predicate<Member> isSuitable) {
+  public @Nullable Member findFilteredPeer(
+      int titleId, int endPiece, float limit, Predicate<Member> isSuitable) {
     costLimit = limit;
     searchFilter = isSuitable;
     bestPeer = null;

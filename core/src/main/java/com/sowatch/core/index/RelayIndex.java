@@ -1,8 +1,8 @@
 package com.sowatch.core.index;
 
-import com.sowatch.protocol.Reachability;
-import com.sowatch.protocol.AddressFamily;
 import com.sowatch.core.member.Member;
+import com.sowatch.protocol.AddressFamily;
+import com.sowatch.protocol.Reachability;
 
 /** The open peers that offer to relay and have a free slot, whatever they hold, by locality. */
 public final class RelayIndex {

@@ -1,7 +1,5 @@
 package com.sowatch.core.lease;
 
-import com.sowatch.protocol.Relay;
-import com.sowatch.core.reachability.RelayTickets;
 import com.sowatch.core.Authenticator;
 import com.sowatch.core.Sender;
 import com.sowatch.core.index.Swarm;
@@ -9,10 +7,12 @@ import com.sowatch.core.member.Member;
 import com.sowatch.core.ranking.Ranker;
 import com.sowatch.core.ranking.WindowPlanner;
 import com.sowatch.core.reachability.PairRules;
+import com.sowatch.core.reachability.RelayTickets;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeExtension;
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
@@ -51,9 +51,10 @@ public final class Assigner {
     for (Lease lease : viewer.account.leases) {
       if (lease.isOfCurrentIncarnation() && !lease.isRetired) {
         ledger.completeNarrowing(lease, nowMs);
-        if (lease.isOnRelay() || (isEarly(lease, demand)
-            && isUsable(lease)
-            && !ClaimBroker.isRerankingDue(lease, nowMs))) {
+        if (lease.isOnRelay()
+            || (isEarly(lease, demand)
+                && isUsable(lease)
+                && !ClaimBroker.isRerankingDue(lease, nowMs))) {
           continue;
         }
         // A lease from this very exchange means that its reply was lost.

@@ -1,10 +1,10 @@
 package com.sowatch.core.lease;
 
-import org.jspecify.annotations.Nullable;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.table.RetentionEpoch;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.LeaseWindow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One slot of {@code source} in a window, charged until {@code viewer} gives it up or it expires.
@@ -24,8 +24,9 @@ public final class Lease {
   static final int NO_EPOCH = -1;
 
   /**
-   * A relayed assignment is two leases. The one on the relay has the id of the one on the source with
-   * this bit, so their records need no link, and a leader that knows no relays still charges both.
+   * A relayed assignment is two leases. The one on the relay has the id of the one on the source
+   * with this bit, so their records need no link, and a leader that knows no relays still charges
+   * both.
    */
   static final long RELAY_ID_BIT = 1L << 34;
 

@@ -171,12 +171,7 @@ public final class LeaseLedger {
     }
     Lease lease =
         new Lease(
-            id,
-            source,
-            viewer,
-            viewer.session.incarnation,
-            viewer.session.lastSequence,
-            window);
+            id, source, viewer, viewer.session.incarnation, viewer.session.lastSequence, window);
     logLease(lease);
     attachLease(lease);
     leaseCount++;
@@ -215,7 +210,8 @@ public final class LeaseLedger {
       lease.isTicketCurrent = false;
       lease.narrowingEndMs = lease.isScheduled ? lease.expiryMs : nowMs + CHARGED_MS;
       if (lease.findRelayLease() instanceof Lease relayLease) {
-        LeaseWindow relayWindow = RelayWindows.toRelayWindow(window, lease.source, relayLease.source);
+        LeaseWindow relayWindow =
+            RelayWindows.toRelayWindow(window, lease.source, relayLease.source);
         if ((relayWindow.getCells() & ~relayLease.window.getCells()) == 0) {
           narrowLease(relayLease, relayWindow, nowMs);
         }
@@ -226,7 +222,10 @@ public final class LeaseLedger {
   /** Makes the lease a whole slot, if the rest of that is free or still charged to it. */
   void widenLease(Lease lease, long nowMs) {
     Member source = lease.source;
-    if ((source.findFreeCells() | lease.chargedWindow.getCells()) == -1L && !lease.isRetired && !lease.isOnRelay() && lease.findRelayLease() == null) {
+    if ((source.findFreeCells() | lease.chargedWindow.getCells()) == -1L
+        && !lease.isRetired
+        && !lease.isOnRelay()
+        && lease.findRelayLease() == null) {
       lease.window = LeaseWindow.WHOLE;
       lease.isTicketCurrent = false;
       chargeIssuedWindow(lease, nowMs);

@@ -1,9 +1,8 @@
 package com.sowatch.core.lease;
 
-import com.sowatch.core.ranking.RelaySearch;
-import com.sowatch.protocol.Relay;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.ranking.Ranker;
+import com.sowatch.core.ranking.RelaySearch;
 import com.sowatch.core.ranking.WindowPlanner;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Cadence;
@@ -11,6 +10,7 @@ import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Relay;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -273,8 +273,10 @@ final class LeaseSelector {
     float loss =
         alternative == null || alternative == source
             ? Float.POSITIVE_INFINITY
-            : ranker.scoreSource(alternative) + (ranker.isEligible(alternative) ? 0 : RelaySearch.RELAY_PRICE)
-                - score - (lease.findRelayLease() == null ? 0 : RelaySearch.RELAY_PRICE);
+            : ranker.scoreSource(alternative)
+                + (ranker.isEligible(alternative) ? 0 : RelaySearch.RELAY_PRICE)
+                - score
+                - (lease.findRelayLease() == null ? 0 : RelaySearch.RELAY_PRICE);
     float margin = SWITCH_MARGIN + (alternative == null ? 0 : ranker.priceWindow(alternative));
     Lease better =
         loss < ClaimBroker.getBid(lease, nowMs) - margin ? grantLease(alternative) : null;

@@ -1,6 +1,5 @@
 package com.sowatch.core.member;
 
-import com.sowatch.core.reachability.RelayState;
 import com.sowatch.core.Sender;
 import com.sowatch.core.index.IndexState;
 import com.sowatch.core.index.Location;
@@ -8,6 +7,7 @@ import com.sowatch.core.lease.ClaimState;
 import com.sowatch.core.lease.LeaseAccount;
 import com.sowatch.core.ranking.WindowPlanner;
 import com.sowatch.core.reachability.PathState;
+import com.sowatch.core.reachability.RelayState;
 import com.sowatch.core.reputation.AccuserHistory;
 import com.sowatch.core.reputation.AvoidedSources;
 import com.sowatch.core.reputation.Reputation;

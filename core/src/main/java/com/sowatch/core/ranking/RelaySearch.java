@@ -1,32 +1,33 @@
 package com.sowatch.core.ranking;
 
-import com.sowatch.core.reachability.PairRules;
-import com.sowatch.core.lease.RelayWindows;
-import com.sowatch.core.index.SwarmRegistry;
-import com.sowatch.core.index.RelayIndex;
-import com.sowatch.core.index.Locator;
-import com.sowatch.core.index.HolderIndex;
+import com.sowatch.core.index.Swarm;
 import com.sowatch.alto.CostScale;
+import com.sowatch.core.index.HolderIndex;
+import com.sowatch.core.index.Locator;
+import com.sowatch.core.index.RelayIndex;
+import com.sowatch.core.index.SwarmRegistry;
+import com.sowatch.core.lease.RelayWindows;
+import com.sowatch.core.member.Member;
+import com.sowatch.core.reachability.PairRules;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Reachability;
+import com.sowatch.protocol.Relay;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import com.sowatch.protocol.Reachability;
-import com.sowatch.protocol.Relay;
-import com.sowatch.protocol.Demand;
-import com.sowatch.core.member.Member;
 
 /**
- * Finds holders that the viewer of the {@link Ranker}'s request cannot connect to, and open peers that
- * can forward their bytes. A relay is in the ISP of one end, so it adds no crossing. The search runs
- * only when no near holder connects directly, and reads a bounded number of holders and relays. See
- * journal/relays.md.
+ * Finds holders that the viewer of the {@link Ranker}'s request cannot connect to, and open peers
+ * that can forward their bytes. A relay is in the ISP of one end, so it adds no crossing. The
+ * search runs only when no near holder connects directly, and reads a bounded number of holders and
+ * relays. See journal/relays.md.
  */
 public final class RelaySearch {
   /** What a second slot, on a peer that other viewers depend on, adds to a source's score. */
-  public static final float RELAY_PRICE = Float.parseFloat(System.getProperty("x.price", "0.4"));
+  public static final float RELAY_PRICE = 0.4f;
 
   private static final int MAX_HOLDER_COUNT = 3;
-  private static final int MAX_RELAY_COUNT = Integer.getInteger("x.relays", 12);
+  private static final int MAX_RELAY_COUNT = 12;
 
   /** Above the score of any relay in a suitable ISP. A finite limit bounds an index's search. */
   private static final float MAX_RELAY_SCORE = 2 * CostScale.MAX_SCORE;
@@ -79,7 +80,10 @@ public final class RelaySearch {
 
   /** Returns a relay that shares the sought window with {@code source}, or null. */
   public @Nullable Member findRelay(Member source) {
-    if (!isEnabled || source.isServer || !pairRules.canSendRelayNotice(source) || !ranker.isAllowed(source)) {
+    if (!isEnabled
+        || source.isServer
+        || !pairRules.canSendRelayNotice(source)
+        || !ranker.isAllowed(source)) {
       return null;
     }
     Member relay = relays.search(viewer, source);
@@ -88,7 +92,9 @@ public final class RelaySearch {
         : relays.search(source, source);
   }
 
-  /** Returns whether the viewer's ISP has a relay with time for a piece, for a source yet unknown. */
+  /**
+   * Returns whether the viewer's ISP has a relay with time for a piece, for a source yet unknown.
+   */
   public boolean hasFreeRelay() {
     return isEnabled && relays.search(viewer, null) != null;
   }
@@ -100,10 +106,20 @@ public final class RelaySearch {
         && ranker.isAllowedOnceAwake(peer);
   }
 
-  /** Returns the visitor that offers the ranker the holders of an index which need a relay. */
-  HolderIndex.Visitor startHolderSearch() {
+  /**
+   * Offers the ranker the free holders that need a relay and have one.
+   *
+   * @param includesFailedPairs whether to search the classes that the viewer connects to as well
+   */
+  void searchHolders(Swarm swarm, Demand demand, boolean includesFailedPairs) {
     holders.holderCount = 0;
-    return holders;
+    Reachability viewerClass = viewer.path.getViewerClass(nowMs);
+    for (Reachability sourceClass : Ranker.SOURCE_CLASSES) {
+      HolderIndex index = swarm.findHolders(viewer.family, sourceClass, false);
+      if (index != null && (includesFailedPairs || !pairRules.canPair(viewerClass, sourceClass))) {
+        index.search(viewer.location.localityKey, demand.firstPiece(), demand.getEndPiece(), holders);
+      }
+    }
   }
 
   private final class HolderVisitor implements HolderIndex.Visitor {
@@ -111,7 +127,9 @@ public final class RelaySearch {
 
     @Override
     public float scoreRange(HolderIndex.Entry entry, int location, int endPiece) {
-      return ranker.scoreGroup(locator.getGroup(location, entry)) + ranker.scoreLead(endPiece) + RELAY_PRICE;
+      return ranker.scoreGroup(locator.getGroup(location, entry))
+          + ranker.scoreLead(endPiece)
+          + RELAY_PRICE;
     }
 
     @Override
@@ -139,7 +157,9 @@ public final class RelaySearch {
     }
   }
 
-  /** Takes the nearest relay whose window is timely and complete, or else the best that it meets. */
+  /**
+   * Takes the nearest relay whose window is timely and complete, or else the best that it meets.
+   */
   private final class RelayVisitor implements HolderIndex.Visitor {
     private final List<Member> staleRelays = new ArrayList<>();
     private @Nullable Member source;
@@ -164,7 +184,9 @@ public final class RelaySearch {
     @Override
     public float scoreRange(HolderIndex.Entry entry, int location, int endPiece) {
       int group = locator.getGroup(location, entry);
-      return locator.getTopology().getIspName(group).equals(ispName) ? ranker.scoreGroup(group) : MAX_RELAY_SCORE;
+      return locator.getTopology().getIspName(group).equals(ispName)
+          ? ranker.scoreGroup(group)
+          : MAX_RELAY_SCORE;
     }
 
     @Override
@@ -180,7 +202,10 @@ public final class RelaySearch {
         return true;
       }
       relayCount++;
-      if (relay != source && relay.hasFreeSlot() && ranker.isEligible(relay) && !relay.isKeptFrom(viewer, nowMs)) {
+      if (relay != source
+          && relay.hasFreeSlot()
+          && ranker.isEligible(relay)
+          && !relay.isKeptFrom(viewer, nowMs)) {
         float price = priceRelay(relay);
         if (price < bestPrice) {
           bestRelay = relay;
@@ -194,7 +219,9 @@ public final class RelaySearch {
       WindowPlanner windows = ranker.getWindowPlanner();
       if (source == null) {
         long freeCells = RelayWindows.findFreeCells(relay, relay);
-        return WindowPlanner.findRuns(freeCells, windows.countCells(relay, 1)) != 0 ? 0 : Float.POSITIVE_INFINITY;
+        return WindowPlanner.findRuns(freeCells, windows.countCells(relay, 1)) != 0
+            ? 0
+            : Float.POSITIVE_INFINITY;
       }
       if (!pairRules.canConnect(source, relay, nowMs)) {
         return Float.POSITIVE_INFINITY;

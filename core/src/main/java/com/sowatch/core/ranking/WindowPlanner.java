@@ -4,8 +4,8 @@ import static com.sowatch.protocol.LeaseWindow.CELLS_PER_FRAME;
 import static com.sowatch.protocol.LeaseWindow.CELL_MS;
 import static com.sowatch.protocol.LeaseWindow.FRAME_MS;
 
-import com.sowatch.core.lease.RelayWindows;
 import com.sowatch.core.lease.Lease;
+import com.sowatch.core.lease.RelayWindows;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.PieceRanges;
 import com.sowatch.protocol.Cadence;
@@ -71,7 +71,9 @@ public final class WindowPlanner {
     isStartRequired = isRequired;
   }
 
-  /** Until the next call, windows on any source are sought through {@code newRelay}, if not null. */
+  /**
+   * Until the next call, windows on any source are sought through {@code newRelay}, if not null.
+   */
   public void setRelay(@Nullable Member newRelay) {
     relay = newRelay;
   }
@@ -208,7 +210,8 @@ public final class WindowPlanner {
     if (window == null) {
       return Float.POSITIVE_INFINITY;
     }
-    float missingShare = Math.max(0, 1 - (float) countPieces(getTransferMs(source), window) / wantedCount);
+    float missingShare =
+        Math.max(0, 1 - (float) countPieces(getTransferMs(source), window) / wantedCount);
     boolean isTimely =
         window.isWhole() || (findTimelyCells(source) >>> window.firstCell() & 1) == 1;
     return window.isWhole() ? 0 : PARTIAL_PRICE * missingShare + (isTimely ? 0 : LATE_PRICE);
@@ -216,7 +219,8 @@ public final class WindowPlanner {
 
   /** Returns the best free window of {@code source} for what is sought, or null. */
   public @Nullable LeaseWindow findWindow(Member source) {
-    long freeCells = source.findFreeCells() & (relay == null ? -1L : RelayWindows.findFreeCells(source, relay));
+    long freeCells =
+        source.findFreeCells() & (relay == null ? -1L : RelayWindows.findFreeCells(source, relay));
     boolean isWholeOnly = isJustAhead(source);
     int cellCount = countCells(source, wantedCount);
     if (freeCells == -1L && (cellCount == CELLS_PER_FRAME || isWholeOnly || demand.isUrgent())) {

@@ -1,16 +1,18 @@
 package com.sowatch.core.reachability;
 
 import com.sowatch.core.Authenticator;
-import com.sowatch.protocol.Relay;
 import com.sowatch.core.Batch;
 import com.sowatch.core.lease.Lease;
 import com.sowatch.core.member.Member;
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.RendezvousNotice;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Asks sources to punch toward their viewers, or to dial their relays. A notice is about a current lease, and names only an address at which that lease's viewer or relay receives, so nobody can direct a source at a third party.
+ * Asks sources to punch toward their viewers, or to dial their relays. A notice is about a current
+ * lease, and names only an address at which that lease's viewer or relay receives, so nobody can
+ * direct a source at a third party.
  */
 public final class NoticeIssuer {
   private static final int VIEWER_SPACING_MS = 1_000;
@@ -53,8 +55,12 @@ public final class NoticeIssuer {
                 lease.id,
                 viewer.peerId,
                 nowMs + source.supply.clockOffsetMs,
-                relayLease == null ? viewer.path.getOrigin() : RelayTickets.getEndpoint(relayLease.source),
-                relayLease == null ? null : RelayTickets.issueTicket(relayLease, Relay.SOURCE_END, authenticator, nowMs));
+                relayLease == null
+                    ? viewer.path.getOrigin()
+                    : RelayTickets.getEndpoint(relayLease.source),
+                relayLease == null
+                    ? null
+                    : RelayTickets.issueTicket(relayLease, Relay.SOURCE_END, authenticator, nowMs));
         notices.add(new Batch.AddressedNotice(source.getSender(), notice));
       }
     }
@@ -73,9 +79,13 @@ public final class NoticeIssuer {
   private boolean needsNotice(Member viewer, Lease lease, long nowMs) {
     Lease relayLease = lease.findRelayLease();
     if (relayLease != null) {
-      return lease.source.relay.canDial && !relayLease.isRetired && relayLease.source.isListable(nowMs);
+      return lease.source.relay.canDial
+          && !relayLease.isRetired
+          && relayLease.source.isListable(nowMs);
     }
-    return viewer.path.isOriginProved && !lease.isOnRelay() && rules.needsNotice(viewer, lease.source);
+    return viewer.path.isOriginProved
+        && !lease.isOnRelay()
+        && rules.needsNotice(viewer, lease.source);
   }
 
   private static boolean tryChargeNotice(Member viewer, Member source, long nowMs) {

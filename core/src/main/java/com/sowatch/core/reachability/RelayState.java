@@ -1,8 +1,8 @@
 package com.sowatch.core.reachability;
 
+import com.sowatch.core.member.Member;
 import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.core.member.Member;
 
 /** A member's part in relayed paths. Nothing here is logged: each exchange restates it. */
 public final class RelayState {

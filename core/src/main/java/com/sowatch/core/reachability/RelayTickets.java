@@ -1,15 +1,15 @@
 package com.sowatch.core.reachability;
 
 import com.sowatch.core.Authenticator;
-import java.util.Objects;
-import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.PathKind;
-import com.sowatch.protocol.Assignment;
-import com.sowatch.protocol.Timing;
-import com.sowatch.protocol.Ticket;
-import com.sowatch.protocol.Relay;
 import com.sowatch.core.lease.Lease;
 import com.sowatch.core.member.Member;
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.PathKind;
+import com.sowatch.protocol.Relay;
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Timing;
+import java.util.Objects;
 
 /** Issues the tickets with which the two ends of a relayed lease dial its relay. */
 public final class RelayTickets {
@@ -19,12 +19,19 @@ public final class RelayTickets {
   private RelayTickets() {}
 
   /** {@code end} is {@link Relay#VIEWER_END} or {@link Relay#SOURCE_END}. */
-  public static Ticket issueTicket(Lease relayLease, int end, Authenticator authenticator, long nowMs) {
+  public static Ticket issueTicket(
+      Lease relayLease, int end, Authenticator authenticator, long nowMs) {
     Member relay = relayLease.source;
     var ticket =
-        new Ticket(relayLease.id, (long) (RATE_FACTOR * relay.supply.slotKilobitsPerSecond), end,
-            relay.session.incarnation, nowMs + relay.supply.clockOffsetMs + Timing.LEASE_MS,
-            relayLease.window, 0, 0);
+        new Ticket(
+            relayLease.id,
+            (long) (RATE_FACTOR * relay.supply.slotKilobitsPerSecond),
+            end,
+            relay.session.incarnation,
+            nowMs + relay.supply.clockOffsetMs + Timing.LEASE_MS,
+            relayLease.window,
+            0,
+            0);
     return authenticator.signTicket(relay.getSender(), ticket);
   }
 
@@ -32,8 +39,17 @@ public final class RelayTickets {
   public static Assignment routeAssignment(
       Assignment direct, Lease relayLease, Authenticator authenticator, long nowMs) {
     Member relay = relayLease.source;
-    return new Assignment(direct.sourceId(), false, getEndpoint(relay), direct.endPiece(), direct.ticket(),
-        PathKind.TCP, null, direct.keyFingerprint(), direct.transferMs(), direct.leadSeconds(),
+    return new Assignment(
+        direct.sourceId(),
+        false,
+        getEndpoint(relay),
+        direct.endPiece(),
+        direct.ticket(),
+        PathKind.TCP,
+        null,
+        direct.keyFingerprint(),
+        direct.transferMs(),
+        direct.leadSeconds(),
         direct.skippedPieceCount(),
         new Relay(relay.peerId, issueTicket(relayLease, Relay.VIEWER_END, authenticator, nowMs)));
   }

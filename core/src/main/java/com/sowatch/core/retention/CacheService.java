@@ -129,7 +129,10 @@ public final class CacheService {
     if (copyBudget.isEnabled()) {
       for (Lease lease : viewer.account.leases) {
         copyBudget.recordDelivery(
-            lease.isOnRelay() ? 0 : Math.min(LeaseLedger.findDeliveredKibibytes(usage, lease), MAX_DELIVERED_KIBIBYTES),
+            lease.isOnRelay()
+                ? 0
+                : Math.min(
+                    LeaseLedger.findDeliveredKibibytes(usage, lease), MAX_DELIVERED_KIBIBYTES),
             viewer.cache.isCopier);
       }
     }

@@ -1,11 +1,11 @@
 package com.sowatch.core.retention;
 
-import com.sowatch.core.ranking.RelaySearch;
 import com.sowatch.core.index.DormantIndex;
 import com.sowatch.core.index.Locator;
 import com.sowatch.core.lease.Lease;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.ranking.Ranker;
+import com.sowatch.core.ranking.RelaySearch;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Timing;
@@ -87,7 +87,8 @@ final class WakePlanner {
     if ((peer == null || ranker.isCostly(peer)) && relays.hasFreeRelay()) {
       float limit = peer == null ? score - WAKE_MARGIN : Ranker.COSTLY_SCORE;
       Member relayed =
-          dormant.findFilteredPeer(demand.titleId(), piece + MIN_PIECE_COUNT, limit, relays::isWorthWaking);
+          dormant.findFilteredPeer(
+              demand.titleId(), piece + MIN_PIECE_COUNT, limit, relays::isWorthWaking);
       peer = relayed == null ? peer : relayed;
     }
     if (peer != null) {

@@ -1,0 +1,88 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.SourceFailure;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Relay;
+import com.sowatch.protocol.Assignment;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The failures of sources that a viewer has yet to report to their shards. */
+final class FailureReports {
+  /** A failure that no tracker has acknowledged in this time may be the viewer's own outage. */
+  private static final int MAX_REPORT_AGE_MS = 6_000;
+
+  private record PendingFailure(int shardId, SourceFailure failure, long timeMs) {}
+
+  private final List<PendingFailure> failures = new ArrayList<>(0);
+
+  /** The source of the latest relayed path that failed. */
+  private long failedRelayedSourceId = Long.MIN_VALUE;
+
+  void addFailure(int shardId, long sourceId, FailureKind failure, long nowMs) {
+    if (failures.size() == Limits.MAX_FAILURE_COUNT) {
+      failures.remove(0);
+    }
+    failures.add(new PendingFailure(shardId, new SourceFailure(sourceId, failure), nowMs));
+  }
+
+  /**
+   * Nothing shows whether the relay or the source has failed, so neither is accused. The viewer avoids
+   * the relay, and the source too once it has failed behind two.
+   */
+  void addCircuitFailure(int shardId, long sourceId, Relay relay, long nowMs) {
+    addFailure(shardId, relay.relayId(), FailureKind.SUSPECTED, nowMs);
+    if (sourceId == failedRelayedSourceId) {
+      addFailure(shardId, sourceId, FailureKind.SUSPECTED, nowMs);
+    }
+    failedRelayedSourceId = sourceId;
+  }
+
+  void removeAcknowledged(int shardId, List<SourceFailure> acknowledged) {
+    if (!failures.isEmpty()) {
+      failures.removeIf(pending -> pending.shardId() == shardId && acknowledged.contains(pending.failure()));
+    }
+  }
+
+  void forgetShard(int shardId) {
+    failures.removeIf(pending -> pending.shardId() == shardId);
+  }
+
+  void downgradeOldReports(long nowMs) {
+    failures.replaceAll(pending -> downgradeOldReport(pending, nowMs));
+  }
+
+  /** Another shard would never learn of the failure, and would list the source again and again. */
+  boolean containsSourceOrRelay(int shardId, Assignment assignment) {
+    Relay relay = assignment.relay();
+    for (SourceFailure failure : getFailures(shardId)) {
+      if (failure.sourceId() == assignment.sourceId() || (relay != null && failure.sourceId() == relay.relayId())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static PendingFailure downgradeOldReport(PendingFailure pending, long nowMs) {
+    FailureKind kind = pending.failure().kind();
+    if (nowMs - pending.timeMs() < MAX_REPORT_AGE_MS
+        || (kind != FailureKind.UNREACHABLE
+            && kind != FailureKind.SLOW
+            && kind != FailureKind.NO_PATH)) {
+      return pending;
+    }
+    var suspicion = new SourceFailure(pending.failure().sourceId(), FailureKind.SUSPECTED);
+    return new PendingFailure(pending.shardId(), suspicion, pending.timeMs());
+  }
+
+  List<SourceFailure> getFailures(int shardId) {
+    return failures.isEmpty()
+        ? List.of()
+        : failures.stream()
+            .filter(pending -> pending.shardId() == shardId)
+            .map(PendingFailure::failure)
+            .toList();
+  }
+
+}

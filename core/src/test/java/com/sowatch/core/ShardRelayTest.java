@@ -1,0 +1,219 @@
+package com.sowatch.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Cadence;
+import com.sowatch.protocol.Capabilities;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.LeaseWindow;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reachability;
+import com.sowatch.protocol.Relay;
+import com.sowatch.protocol.RendezvousNotice;
+import com.sowatch.protocol.Reply;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The viewers and the holder are in ISP 0, behind NATs that cannot connect. */
+class ShardRelayTest {
+  private static final Cadence CADENCE = new Cadence(2_000_000, 4_000, 30_000, 100, 20, 70, 0);
+
+  private final ShardFixture fixture = new ShardFixture();
+  private final ScriptedClient server = fixture.addServer(4, 100);
+  private final ScriptedClient holder = addPeer(0, Reachability.INDEPENDENT_MAPPING, 4, 50);
+
+  @Test
+  void listLeasesTheSourceAndTheRelayAndTellsTheSourceToDial() {
+    ScriptedClient relay = addRelay(1, 1);
+
+    Assignment assignment = requestAssignment(addViewer());
+
+    assertThat(assignment.sourceId()).isEqualTo(holder.peerId);
+    assertThat(assignment.relay().relayId()).isEqualTo(relay.peerId);
+    assertThat(assignment.relay().ticket().titleId()).isEqualTo(Relay.VIEWER_END);
+    assertThat(assignment.endpoint()).isEqualTo(relay.sender.getAddress().withPort(relay.port));
+    assertThat(countLeases(holder)).isOne();
+    assertThat(countLeases(relay)).isOne();
+    assertThat(fixture.notices)
+        .singleElement()
+        .satisfies(addressed -> {
+          var notice = (RendezvousNotice) addressed.notice();
+          assertThat(addressed.recipient().getPeerId()).isEqualTo(holder.peerId);
+          assertThat(notice.endpoint()).isEqualTo(assignment.endpoint());
+          assertThat(notice.relayTicket().titleId()).isEqualTo(Relay.SOURCE_END);
+          assertThat(notice.relayTicket().leaseId())
+              .isEqualTo(assignment.relay().ticket().leaseId());
+        });
+  }
+
+  @Test
+  void relaysWindowFollowsTheSourcesOnItsOwnClock() {
+    ScriptedClient relay = addRelay(1, 1);
+    relay.clockOffsetMs = holder.clockOffsetMs + 3_010;
+    relay.sendHeartbeat();
+    ScriptedClient viewer = addViewer();
+    viewer.cadence = CADENCE;
+
+    Assignment assignment = requestAssignment(viewer);
+
+    LeaseWindow window = assignment.ticket().window();
+    assertThat(window.isWhole()).isFalse();
+    assertThat(assignment.relay().ticket().window())
+        .isEqualTo(new LeaseWindow((window.firstCell() + 25) % 64, window.cellCount()));
+  }
+
+  @Test
+  void nextLeaderChargesAndRenewsBothLeases() {
+    ScriptedClient relay = addRelay(1, 1);
+    ScriptedClient viewer = addViewer();
+    Assignment first = requestAssignment(viewer);
+
+    fixture.electLeader();
+    fixture.advanceTime(14_000);
+
+    assertThat(requestAssignment(addViewer()).sourceId()).isEqualTo(server.peerId);
+    Assignment renewed = viewer.requestList(Purpose.REFRESH, 5).list().assignments().getFirst();
+    assertThat(renewed.relay().ticket().leaseId()).isEqualTo(first.relay().ticket().leaseId());
+    assertThat(renewed.relay().ticket().expiryMs())
+        .isGreaterThan(first.relay().ticket().expiryMs());
+
+    viewer.leases = List.of();
+    viewer.sendHeartbeat();
+    assertThat(countLeases(holder) + countLeases(relay)).isZero();
+  }
+
+  @Test
+  void relayForwardsNoMoreAtOnceThanItsDownlinkAllows() {
+    addRelay(1, 8).relaySlotCount = 2;
+    fixture.advanceTime(2_000);
+
+    assertThat(Stream.generate(() -> requestAssignment(addViewer()).sourceId()).limit(3))
+        .containsExactly(holder.peerId, holder.peerId, server.peerId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "old viewer",
+        "old source",
+        "no offer",
+        "filtered",
+        "third ISP",
+        "blocked",
+        "traversal off"
+      })
+  void serverIsListedWithoutAUsableRelay(String obstacle) {
+    ScriptedClient relay = addRelay(obstacle.equals("third ISP") ? 2 : 1, 1);
+    ScriptedClient viewer = addViewer();
+    switch (obstacle) {
+      case "old viewer" -> viewer.capabilities = Capabilities.NONE;
+      case "old source" -> holder.capabilities = Capabilities.NONE;
+      case "no offer" -> relay.relaySlotCount = 0;
+      case "filtered" -> relay.setReachability(Reachability.INDEPENDENT_MAPPING);
+      case "blocked" ->
+          fixture.shard.setPolicy(
+              new ShardPolicy(2, Set.of(relay.peerId), Set.of(), Set.of(), Set.of()));
+      case "traversal off" ->
+          fixture.shard.setPolicy(ShardPolicy.DEFAULT.withTraversal(Traversal.OFF));
+      default -> {}
+    }
+    fixture.advanceTime(2_000);
+
+    assertThat(requestAssignment(viewer).sourceId()).isEqualTo(server.peerId);
+  }
+
+  @Test
+  void nearHolderThatConnectsReplacesARelayedOne() {
+    addRelay(1, 1);
+    ScriptedClient viewer = addViewer();
+    assertThat(requestAssignment(viewer).relay()).isNotNull();
+    ScriptedClient open = addPeer(1, Reachability.OPEN, 1, 50);
+
+    Assignment assignment = viewer.requestList(Purpose.REFRESH, 5).list().assignments().getFirst();
+
+    assertThat(assignment.sourceId()).isEqualTo(open.peerId);
+    assertThat(assignment.relay()).isNull();
+  }
+
+  @Test
+  void silentRelayIsNotRenewed() {
+    ScriptedClient relay = addRelay(1, 1);
+    ScriptedClient viewer = addViewer();
+    requestAssignment(viewer);
+    fixture.sources.remove(relay);
+    fixture.advanceTime(20_000);
+
+    assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.REFRESH, 5)))
+        .containsExactly(server.peerId);
+  }
+
+  @Test
+  void failingRelayIsSuspendedAndBothItAndTheSourceStayListed() {
+    ScriptedClient relay = addRelay(1, 4);
+    for (int i = 0; i < 4; i++) {
+      ScriptedClient viewer = addViewer();
+      assertThat(requestAssignment(viewer).relay()).isNotNull();
+      assertThat(
+              ScriptedClient.getSourceIds(
+                  viewer.reportFailure(relay.peerId, FailureKind.SUSPECTED, 5)))
+          .containsExactly(server.peerId);
+    }
+
+    assertThat(requestAssignment(addViewer()).sourceId()).isEqualTo(server.peerId);
+    relay.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(70, 80)));
+    assertThat(fixture.findSourceId(0, 75)).isEqualTo(relay.peerId);
+    ScriptedClient other = addRelay(1, 1);
+    assertThat(requestAssignment(addViewer()).relay().relayId()).isEqualTo(other.peerId);
+  }
+
+  @Test
+  void listHasAtMostTwoRelays() {
+    addRelay(1, 8);
+    ScriptedClient viewer = addViewer();
+
+    Reply reply = viewer.send(viewer.buildExchange(Purpose.JOIN, viewer.buildDemand(5, 1, 3)));
+
+    assertThat(ScriptedClient.getSourceIds(reply))
+        .containsExactly(holder.peerId, holder.peerId, server.peerId);
+  }
+
+  private ScriptedClient addPeer(
+      int group, Reachability reachability, int slotCount, int endPiece) {
+    ScriptedClient peer = fixture.addPeer(group, slotCount, 0, endPiece);
+    peer.setReachability(reachability);
+    peer.capabilities = Capabilities.RELAYED_PATHS;
+    peer.slotKilobitsPerSecond = 10_000;
+    peer.sendHeartbeat();
+    peer.sendHeartbeat();
+    return peer;
+  }
+
+  private ScriptedClient addRelay(int group, int slotCount) {
+    ScriptedClient relay = addPeer(group, Reachability.OPEN, slotCount, 1);
+    relay.relaySlotCount = slotCount;
+    relay.sendHeartbeat();
+    return relay;
+  }
+
+  private ScriptedClient addViewer() {
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.setReachability(Reachability.DEPENDENT_MAPPING);
+    viewer.capabilities = Capabilities.RELAYED_PATHS;
+    return viewer;
+  }
+
+  private static Assignment requestAssignment(ScriptedClient viewer) {
+    return viewer.requestList(Purpose.JOIN, 5).list().assignments().getFirst();
+  }
+
+  private static int countLeases(ScriptedClient source) {
+    return source.sendHeartbeat().acknowledgement().leaseCount();
+  }
+}
