@@ -1,10 +1,10 @@
 package com.sowatch.client.logic;
 
-import com.sowatch.protocol.Limits;
-import com.sowatch.protocol.SourceFailure;
-import com.sowatch.protocol.FailureKind;
-import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Relay;
+import com.sowatch.protocol.SourceFailure;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,8 +28,8 @@ final class FailureReports {
   }
 
   /**
-   * Nothing shows whether the relay or the source has failed, so neither is accused. The viewer avoids
-   * the relay, and the source too once it has failed behind two.
+   * Nothing shows whether the relay or the source has failed, so neither is accused. The viewer
+   * avoids the relay, and the source too once it has failed behind two.
    */
   void addCircuitFailure(int shardId, long sourceId, Relay relay, long nowMs) {
     addFailure(shardId, relay.relayId(), FailureKind.SUSPECTED, nowMs);
@@ -41,7 +41,8 @@ final class FailureReports {
 
   void removeAcknowledged(int shardId, List<SourceFailure> acknowledged) {
     if (!failures.isEmpty()) {
-      failures.removeIf(pending -> pending.shardId() == shardId && acknowledged.contains(pending.failure()));
+      failures.removeIf(
+          pending -> pending.shardId() == shardId && acknowledged.contains(pending.failure()));
     }
   }
 
@@ -57,7 +58,8 @@ final class FailureReports {
   boolean containsSourceOrRelay(int shardId, Assignment assignment) {
     Relay relay = assignment.relay();
     for (SourceFailure failure : getFailures(shardId)) {
-      if (failure.sourceId() == assignment.sourceId() || (relay != null && failure.sourceId() == relay.relayId())) {
+      if (failure.sourceId() == assignment.sourceId()
+          || (relay != null && failure.sourceId() == relay.relayId())) {
         return true;
       }
     }
@@ -84,5 +86,4 @@ final class FailureReports {
             .map(PendingFailure::failure)
             .toList();
   }
-
 }

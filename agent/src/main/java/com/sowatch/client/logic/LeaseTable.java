@@ -333,7 +333,8 @@ final class LeaseTable implements SourceSelector {
     if (relay != null && failure != FailureKind.CORRUPT) {
       dropLeases(lease -> lease == source);
       if (failure != null) {
-        failures.addCircuitFailure(((LeasedSource) source).shardId, source.getSourceId(), relay, nowMs);
+        failures.addCircuitFailure(
+            ((LeasedSource) source).shardId, source.getSourceId(), relay, nowMs);
       }
       return;
     }

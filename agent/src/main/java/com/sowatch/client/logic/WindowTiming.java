@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The margins with which a viewer asks for lease windows and uses them. A transfer that overruns
- * its window lengthens later ones. A viewer that cannot date its sources' clocks, or whose link is slow or long, asks for whole slots.
+ * its window lengthens later ones. A viewer that cannot date its sources' clocks, or whose link is
+ * slow or long, asks for whole slots.
  */
 final class WindowTiming {
   /** Timers fire late, and a transfer's plan includes its last bytes' way to the viewer. */
@@ -144,7 +145,8 @@ final class WindowTiming {
         || intervalMs > Cadence.MAX_START_MS
         || queue.getMaxLeadMs() < 2 * LeaseWindow.FRAME_MS
         || isLinkSlow
-        || clockMarginMs > MAX_CLOCK_MARGIN_MS || queue.link.getSourceRoundTripMs() > MAX_SOURCE_ROUND_TRIP_MS) {
+        || clockMarginMs > MAX_CLOCK_MARGIN_MS
+        || queue.link.getSourceRoundTripMs() > MAX_SOURCE_ROUND_TRIP_MS) {
       return null;
     }
     int pieceBytes = queue.title.pieceBytes();

@@ -1,10 +1,10 @@
 package com.sowatch.core.ranking;
 
-import com.sowatch.core.index.Swarm;
 import com.sowatch.alto.CostScale;
 import com.sowatch.core.index.HolderIndex;
 import com.sowatch.core.index.Locator;
 import com.sowatch.core.index.RelayIndex;
+import com.sowatch.core.index.Swarm;
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.RelayWindows;
 import com.sowatch.core.member.Member;
@@ -117,7 +117,8 @@ public final class RelaySearch {
     for (Reachability sourceClass : Ranker.SOURCE_CLASSES) {
       HolderIndex index = swarm.findHolders(viewer.family, sourceClass, false);
       if (index != null && (includesFailedPairs || !pairRules.canPair(viewerClass, sourceClass))) {
-        index.search(viewer.location.localityKey, demand.firstPiece(), demand.getEndPiece(), holders);
+        index.search(
+            viewer.location.localityKey, demand.firstPiece(), demand.getEndPiece(), holders);
       }
     }
   }

@@ -1,10 +1,10 @@
 package com.sowatch.lab.check;
-import org.agrona.collections.Int2ObjectHashMap;
 
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Measures how explicit overload is. A link needs an answer from its first datagram after a
@@ -12,8 +12,8 @@ import com.sowatch.protocol.Timing;
  *
  * <p>A need without a reply is postponed, not unanswered, if the link's last acknowledgement gave a
  * time to return that is more than 3 s away, and the link sends nothing from then until that time.
- * Its return is a new need, and must come within 3 s of that time. The shard must also have answered
- * some client while the need waited: a shard that answers nobody is down, not pacing.
+ * Its return is a new need, and must come within 3 s of that time. The shard must also have
+ * answered some client while the need waited: a shard that answers nobody is down, not pacing.
  */
 final class AnswerChecker {
   private static final int MAX_WAIT_MS = 3_000;
@@ -31,16 +31,18 @@ final class AnswerChecker {
 
   /** Counts the needs that were postponed during an outage as unanswered. Call after all merges. */
   static void reclassifyOutages(Measurements merged) {
-    merged.findSeries(POSTPONED_PREFIX).forEach((shardId, postponedCounts) -> {
-      long[] answerCounts = merged.getSeries(ANSWERED_PREFIX + shardId);
-      for (int second = 0; second + 2 < postponedCounts.length; second++) {
-        if (answerCounts[second + 1] + answerCounts[second + 2] == 0) {
-          merged.getSeries(Metric.POSTPONED_NEEDS)[second] -= postponedCounts[second];
-          merged.getSeries(Metric.UNANSWERED_NEEDS)[second] += postponedCounts[second];
-          postponedCounts[second] = 0;
-        }
-      }
-    });
+    merged
+        .findSeries(POSTPONED_PREFIX)
+        .forEach((shardId, postponedCounts) -> {
+          long[] answerCounts = merged.getSeries(ANSWERED_PREFIX + shardId);
+          for (int second = 0; second + 2 < postponedCounts.length; second++) {
+            if (answerCounts[second + 1] + answerCounts[second + 2] == 0) {
+              merged.getSeries(Metric.POSTPONED_NEEDS)[second] -= postponedCounts[second];
+              merged.getSeries(Metric.UNANSWERED_NEEDS)[second] += postponedCounts[second];
+              postponedCounts[second] = 0;
+            }
+          }
+        });
   }
 
   void onExchangeSent(ShardLink link, long nowMs) {
@@ -64,7 +66,8 @@ final class AnswerChecker {
     measurements.add(
         isPostponed ? Metric.POSTPONED_NEEDS : Metric.UNANSWERED_NEEDS, link.needStartMs, 1);
     if (isPostponed) {
-      measurements.add(measurements.getSeries(POSTPONED_PREFIX + link.shardId), link.needStartMs, 1);
+      measurements.add(
+          measurements.getSeries(POSTPONED_PREFIX + link.shardId), link.needStartMs, 1);
     }
   }
 

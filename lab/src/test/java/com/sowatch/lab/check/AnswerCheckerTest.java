@@ -1,5 +1,4 @@
 package com.sowatch.lab.check;
-import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AnswerCheckerTest {
   private final RunRecorder run = new RunRecorder(new RecorderSettings(0, 100_000, 30, 0, null), 1);
   private final ViewerRecorder viewer = run.getPartition(0).addViewer(1, 0, true, (_, _) -> {}, 0);
-  private final ViewerRecorder bystander = run.getPartition(0).addViewer(2, 0, true, (_, _) -> {}, 0);
+  private final ViewerRecorder bystander =
+      run.getPartition(0).addViewer(2, 0, true, (_, _) -> {}, 0);
   private long sequence;
 
   @ParameterizedTest(name = "{0}")
@@ -101,6 +102,7 @@ class AnswerCheckerTest {
     var acknowledgement =
         new Acknowledgement(
             new Stamp(1, 0, 0), true, 4_000, 0, 0, 0, List.of(), List.of(), 0, null, returnDelayMs);
-    recipient.receiveReply(new Reply(0, 7, sequence, acknowledgement, null, null, null), sentMs + 20);
+    recipient.receiveReply(
+        new Reply(0, 7, sequence, acknowledgement, null, null, null), sentMs + 20);
   }
 }
