@@ -1011,7 +1011,7 @@ components:
         is_current: {type: boolean, description: False if this tracker is cut off from the control leader.}
         is_diverged: {type: boolean}
         resolution_id: {type: string, description: 'Changes with each import, discard, restore and restart of all trackers.'}
-        withdrawn_entries: {type: array, items: {$ref: '#/components/schemas/CatalogueEntry'}, description: The titles outside the catalogue whose names it has withdrawn or deleted.}
+        withdrawn_entries: {type: array, items: {$ref: '#/components/schemas/CatalogueEntry'}, description: The titles of withdrawn or deleted names that no record shows as such.}
         key_id: {type: integer}
         cluster_id: {type: string}
         sample_pass: {type: string, description: An expired access pass under the active key.}
@@ -1035,7 +1035,7 @@ components:
         changes: {type: array, items: {type: string}}
         conflicts: {type: array, items: {type: string}, description: Why an import keeps only the withdrawals.}
         commands: {type: array, items: {type: string}, description: 'Each repeats a write that an import leaves out, except a deletion or an undo.'}
-        enforcing_command: {type: [string, 'null'], description: Makes a lost withdrawal or deletion bind every follower before a decision.}
+        enforcing_command: {type: [string, 'null'], description: Makes a reported withdrawal or deletion bind every follower, if it does not yet.}
     UnconfirmedFollower:
       type: object
       properties:

@@ -1,9 +1,9 @@
 """reported-withdrawal: trackers that have a follower's report of a lost withdrawal let other
-followers deliver the title, and name none of them.
+followers deliver the title.
 
 After the restore, a server and an account service are added. The server shares the content
-directory. Either the title does not play, or `status` names both and a repeated withdrawal stops
-it. With --control, the backup has the withdrawal.
+directory. The title must not play, and both must confirm the withdrawal. A discard then ends it.
+With --control, the backup has the withdrawal.
 """
 
 import time
@@ -36,11 +36,12 @@ def check_withdrawal():
     time.sleep(10)
     named_count = cluster.print_status().stdout.count('confirmed the withdrawal of "recalled"')
     results = [identify_playback(cluster, "recalled", contents, account=account)]
-    cluster.run_sowatch("policy", "withdraw-title", "recalled")
+    cluster.run_sowatch("catalogue", "discard")
+    time.sleep(10)
     results.append(identify_playback(cluster, "recalled", contents, account=account))
     return (
-        (results[0] != "the title" or named_count == 2) and results[1] != "the title",
-        f"status names {named_count} followers; before and after the repetition: {results}",
+        results[0] != "the title" and named_count == 0 and (results[1] == "the title") != IS_CONTROL,
+        f"status names {named_count} followers; before and after the discard: {results}",
     )
 
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param isDiverged whether followers have reported records that await the operator's decision
  * @param resolutionId changes with each import, discard, restore and cold start, after which
  *     followers report again
- * @param withdrawnEntries the titles outside the catalogue whose names it has withdrawn or deleted
+ * @param withdrawnEntries the titles of withdrawn or deleted names that no record shows as such
  * @param keyId the key that signed the records
  * @param clusterId the configured {@code cluster_id}
  * @param samplePass an expired access pass under the active key

@@ -24,7 +24,7 @@ public final class CatalogueFile {
    *
    * @param keyId the key that signed all {@code records}
    * @param records the trackers' catalogue at {@code position}
-   * @param withdrawnEntries the titles outside that catalogue whose names it has stopped
+   * @param withdrawnEntries the titles that the trackers have stopped without a record
    * @param discardedEntries the titles whose diverged records were not adopted, until a server has
    *     renamed their files
    */

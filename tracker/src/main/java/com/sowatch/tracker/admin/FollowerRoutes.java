@@ -163,6 +163,7 @@ public final class FollowerRoutes {
     try {
       DivergenceReport report = call.readJson(DivergenceReport.class);
       bodyTimeout.cancel(false);
+      maintenance.checkStart();
       return divergence.recordReport(report, createSigner());
     } finally {
       permitEnd.complete(true);

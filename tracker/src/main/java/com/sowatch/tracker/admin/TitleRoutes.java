@@ -180,6 +180,7 @@ public final class TitleRoutes {
     if (record == null) {
       throw Routes.describeUnknownTitle(name);
     }
+    record = catalogue.applyDivergence(record);
     if (!record.isAvailable()) {
       throw new HttpError(410, record.describeState());
     }

@@ -352,10 +352,7 @@ public final class Catalogue {
         .filter(each -> each.isPending() || stoppedEntries.contains(each.getEntry()))
         .map(each -> each.signed().record())
         .filter(record -> record.getId() == titleId)
-        .map(record ->
-            record.isAvailable() && stoppedEntries.contains(record.entry())
-                ? record.withState(TitleRecord.State.WITHDRAWN)
-                : record)
+        .map(this::applyDivergence)
         .max(Comparator.comparingLong(TitleRecord::version))
         .orElse(null);
   }
@@ -363,6 +360,13 @@ public final class Catalogue {
   public @Nullable TreeRoot findTree(CatalogueEntry entry) {
     String text = store.getValue(TREE_PREFIX + entry.manifestDigest());
     return text == null ? null : Json.MAPPER.readValue(text, TreeRoot.class);
+  }
+
+  /** Returns {@code record}, as withdrawn if the divergence stops its title. */
+  public TitleRecord applyDivergence(TitleRecord record) {
+    return record.isAvailable() && index.getStoppedTitles().entries().contains(record.entry())
+        ? record.withState(TitleRecord.State.WITHDRAWN)
+        : record;
   }
 
   public @Nullable String findName(int titleId) {

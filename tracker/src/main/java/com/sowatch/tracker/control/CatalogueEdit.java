@@ -243,6 +243,20 @@ final class CatalogueEdit {
         > table.getEntry(ColdStartDetector.START_KEY).revision();
   }
 
+  /**
+   * Returns {@code reported}, as binding if it is a withdrawal that these trackers can have lost.
+   * One that is later than their start was written elsewhere, as in a drill.
+   */
+  DivergedRecord bindWithdrawal(DivergedRecord reported) {
+    TitleRecord record = reported.signed().record();
+    return reported.isAuthentic()
+            && record.isCurrent()
+            && !record.isAvailable()
+            && record.version() <= readNumber(ColdStartDetector.START_KEY)
+        ? reported.withBindingSequence(position.sequence())
+        : reported;
+  }
+
   void putDivergedRecord(DivergedRecord record) {
     writeValue(record.formatKey(), Json.toText(record));
     moveHead();

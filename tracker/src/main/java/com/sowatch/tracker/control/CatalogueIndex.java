@@ -151,8 +151,11 @@ final class CatalogueIndex {
     if (unavailableIdsCopy == null) {
       Stream<Integer> divergedIds =
           getStoppedTitles().entries().stream()
-              .map(entry -> entry.title().id())
-              .filter(titleId -> !recordsById.containsKey(titleId));
+              .filter(entry -> {
+                StoredRecord own = recordsById.get(entry.title().id());
+                return own == null || own.record().entry().equals(entry);
+              })
+              .map(entry -> entry.title().id());
       unavailableIdsCopy =
           Stream.concat(unavailableIds.stream(), divergedIds)
               .collect(Collectors.toUnmodifiableSet());
@@ -164,7 +167,7 @@ final class CatalogueIndex {
   synchronized Map<String, Long> getWithdrawalSequences() {
     applyChanges();
     if (withdrawalSequences == null) {
-      Map<String, Long> sequences = new HashMap<>();
+      Map<String, Long> sequences = new HashMap<>(getStoppedTitles().bindingSequences());
       streamRecords(unavailableIds)
           .filter(stored -> stored.record().deletionEpochSecond() == 0)
           .forEach(stored ->
@@ -280,6 +283,7 @@ final class CatalogueIndex {
         divergence.applyEntry(entry, ControlTable.getEpoch(page.endRevision()), names);
         unavailableIdsCopy = null;
         stoppedTitles = null;
+        withdrawalSequences = null;
       } else if (value != null && key.startsWith(RECORD_PREFIX)) {
         TitleRecord record = Json.MAPPER.readValue(value, TitleRecord.class);
         records.put(record.getId(), record);

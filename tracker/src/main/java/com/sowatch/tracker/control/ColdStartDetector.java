@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * copies, which lack assigned title ids, withdrawals or the discard of a report. Thread-safe.
  */
 final class ColdStartDetector {
-  /** The Unix time in ms of the latest cold start. */
+  /** The Unix time in ms of the latest cold start or epoch. No later write has been lost. */
   static final String START_KEY = "titles/start";
 
   private static final NodeRpc.Method<Boolean, Boolean> IS_CHECKED =
@@ -26,18 +26,26 @@ final class ColdStartDetector {
     rpc.registerHandler(IS_CHECKED, _ -> isChecked);
   }
 
-  /** Call with a confirmed copy. Only the first call that succeeds does anything. */
+  /** Call with a confirmed copy. It writes at most once for each epoch. */
   synchronized void checkStart(ControlStore store) throws InterruptedException {
-    if (!isChecked
-        && store.getValue(CatalogueEdit.NEXT_ID_KEY) != null
-        && isColdStart(ControlBackup.parseLayout(store.getCopy()))) {
+    ControlTable table = store.getCopy();
+    boolean isCold = !isChecked && isColdStart(ControlBackup.parseLayout(table));
+    if (isCold || isFromEarlierEpoch(table.getEntry(START_KEY), table)) {
       store.runTransaction(draft -> {
-        draft.putValue(TitleIdGaps.COLD_START_KEY, "");
-        draft.putValue(START_KEY, Long.toString(System.currentTimeMillis()));
+        if (isCold && draft.getValue(CatalogueEdit.NEXT_ID_KEY) != null) {
+          draft.putValue(TitleIdGaps.COLD_START_KEY, "");
+        }
+        if (isCold || isFromEarlierEpoch(draft.getEntry(START_KEY), table)) {
+          draft.putValue(START_KEY, Long.toString(System.currentTimeMillis()));
+        }
         return true;
       });
     }
     isChecked = true;
+  }
+
+  private static boolean isFromEarlierEpoch(ControlTable.Entry entry, ControlTable table) {
+    return ControlTable.getEpoch(entry.revision()) < ControlTable.getEpoch(table.getRevision());
   }
 
   private boolean isColdStart(@Nullable Layout layout) throws InterruptedException {

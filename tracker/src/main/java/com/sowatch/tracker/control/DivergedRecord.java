@@ -17,14 +17,20 @@ import java.util.stream.Stream;
  * @param followerIds the first followers that reported it
  * @param isPending false once the operator has decided against it. It is then kept, to resolve the
  *     reports of followers that return later
+ * @param bindingSequence if it is a withdrawal that binds everyone while it is pending, the
+ *     sequence of its first report; else 0
  */
 record DivergedRecord(
-    SignedTitleRecord signed, boolean isAuthentic, List<String> followerIds, boolean isPending) {
+    SignedTitleRecord signed,
+    boolean isAuthentic,
+    List<String> followerIds,
+    boolean isPending,
+    long bindingSequence) {
   static final String KEY_PREFIX = "titles/diverged/";
   private static final int MAX_FOLLOWER_COUNT = 8;
 
   static DivergedRecord fromReport(SignedTitleRecord signed, boolean isAuthentic) {
-    return new DivergedRecord(signed.withKeepsFile(false), isAuthentic, List.of(), true);
+    return new DivergedRecord(signed.withKeepsFile(false), isAuthentic, List.of(), true, 0);
   }
 
   String formatKey() {
@@ -68,10 +74,27 @@ record DivergedRecord(
             .limit(MAX_FOLLOWER_COUNT)
             .toList();
     return new DivergedRecord(
-        signed.withServed(signed.isServed() || isServed), isAuthentic, ids, isPending);
+        signed.withServed(signed.isServed() || isServed),
+        isAuthentic,
+        ids,
+        isPending,
+        bindingSequence);
   }
 
   DivergedRecord toRejected() {
-    return new DivergedRecord(signed, isAuthentic, followerIds, false);
+    return new DivergedRecord(signed, isAuthentic, followerIds, false, 0);
+  }
+
+  DivergedRecord withBindingSequence(long sequence) {
+    return new DivergedRecord(signed, isAuthentic, followerIds, isPending, sequence);
+  }
+
+  /** Returns whether the history of this record has made the title of {@code other} play again. */
+  boolean endsWithdrawal(DivergedRecord other) {
+    return isAuthentic
+        && signed.record().isAvailable()
+        && (other.signed.writeIds().isEmpty()
+            ? signed.includes(other.signed)
+            : follows(other.signed.writeIds()));
   }
 }

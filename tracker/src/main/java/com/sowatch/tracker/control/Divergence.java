@@ -62,7 +62,7 @@ public final class Divergence {
 
   /**
    * Returns, by name, the followers that have reported the withdrawal or deletion of a title that
-   * the trackers offer. No other follower enforces it. Reads the local copy.
+   * the trackers offer, if no other follower enforces it. Reads the local copy.
    */
   public SetMultimap<String, String> findReportedWithdrawals() {
     SetMultimap<String, String> followerIds = HashMultimap.create();
@@ -70,6 +70,7 @@ public final class Divergence {
       TitleRecord record = lost.signed().record();
       String name = record.isAvailable() ? null : findOwnName(lost.getName());
       if (name != null
+          && !index.getStoppedTitles().bindingSequences().containsKey(name)
           && index.listRecords(name).stream()
               .anyMatch(own ->
                   ImportPlan.withdrawsTitle(
@@ -243,7 +244,7 @@ public final class Divergence {
       return false;
     }
     DivergedRecord updated =
-        Objects.requireNonNullElse(stored, reported)
+        (stored == null ? edit.bindWithdrawal(reported) : stored)
             .withReport(report.followerId(), reported.signed().isServed());
     if (!updated.equals(stored) || !edit.isConfirmed(updated)) {
       edit.putDivergedRecord(updated);

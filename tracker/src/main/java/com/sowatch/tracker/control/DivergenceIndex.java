@@ -6,6 +6,7 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.io.Json;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,13 +25,16 @@ final class DivergenceIndex {
   private @Nullable List<DivergedRecord> pendingRecords;
 
   /**
-   * The diverged titles that must not play. It follows from the catalogue and the operator's
-   * decisions, and never from a report alone, which may be a drill's.
+   * The titles that must not play, although the catalogue has no such record of them.
    *
-   * @param withdrawnEntries those of a name that the catalogue has stopped
+   * @param withdrawnEntries those of a name that the catalogue or a binding report has stopped
    * @param entries these and the rejected ones
+   * @param bindingSequences by name, the sequence from which a report binds
    */
-  record StoppedTitles(Set<CatalogueEntry> withdrawnEntries, Set<CatalogueEntry> entries) {}
+  record StoppedTitles(
+      Set<CatalogueEntry> withdrawnEntries,
+      Set<CatalogueEntry> entries,
+      Map<String, Long> bindingSequences) {}
 
   /**
    * Ignores the pending records of earlier epochs. A restore may have lost the operator's discard
@@ -72,12 +76,25 @@ final class DivergenceIndex {
 
   /** {@code catalogue} gives a name's titles in succession. */
   StoppedTitles findStoppedTitles(Function<String, List<StoredRecord>> catalogue) {
-    var stopped = new StoppedTitles(new HashSet<>(), new HashSet<>());
+    var stopped = new StoppedTitles(new HashSet<>(), new HashSet<>(), new HashMap<>());
     for (Map<String, DivergedRecord> row : recordsByName.rowMap().values()) {
       List<StoredRecord> titles = catalogue.apply(row.values().iterator().next().getName());
       List<DivergedRecord> pending =
           row.values().stream().filter(DivergedRecord::isPending).toList();
-      boolean isWithdrawn = !titles.isEmpty() && stopsName(titles.getLast(), pending);
+      DivergedRecord binding = findBindingRecord(pending);
+      if (binding != null) {
+        String name =
+            titles.isEmpty() ? binding.getName() : titles.getLast().record().entry().name();
+        stopped.bindingSequences.put(name, binding.bindingSequence());
+        for (StoredRecord title : titles) {
+          if (title.record().isAvailable()) {
+            stopped.withdrawnEntries.add(title.record().entry());
+            stopped.entries.add(title.record().entry());
+          }
+        }
+      }
+      boolean isWithdrawn =
+          binding != null || (!titles.isEmpty() && stopsName(titles.getLast(), pending));
       for (DivergedRecord record : row.values()) {
         CatalogueEntry entry = record.getEntry();
         if (titles.stream().anyMatch(title -> title.record().entry().equals(entry))) {
@@ -92,6 +109,14 @@ final class DivergenceIndex {
       }
     }
     return stopped;
+  }
+
+  static @Nullable DivergedRecord findBindingRecord(List<DivergedRecord> pending) {
+    return pending.stream()
+        .filter(record -> record.bindingSequence() > 0)
+        .filter(record -> pending.stream().noneMatch(other -> other.endsWithdrawal(record)))
+        .max(Comparator.comparingLong(DivergedRecord::bindingSequence))
+        .orElse(null);
   }
 
   /** A write that a lost one has provably followed decides nothing about the lost titles. */

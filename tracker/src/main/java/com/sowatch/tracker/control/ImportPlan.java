@@ -73,7 +73,9 @@ final class ImportPlan {
                 edit.listSuccession(name).stream().map(StoredRecord::record).toList(),
                 withdrawsName())
             : List.of(),
-        withdrawsName() ? ConflictAdvice.formatWithdrawal(name) : null);
+        withdrawsName() && DivergenceIndex.findBindingRecord(pending) == null
+            ? ConflictAdvice.formatWithdrawal(name)
+            : null);
   }
 
   void importRecords() {

@@ -5,6 +5,7 @@ import static com.sowatch.admin.TitleRecord.State.DELETED;
 import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.DivergedTitle;
 import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.DivergenceSelection;
@@ -100,6 +101,48 @@ class LateReportTest extends DivergenceFixture {
         .allMatch(each -> each.record().state() == DELETED)
         .extracting(each -> each.record().getId())
         .containsExactlyInAnyOrder(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportedWithdrawalBindsUntilTheDecisionUnlessItFollowsTheStart(boolean isDrill)
+      throws Exception {
+    CatalogueEntry film = node.publishTitle("film", 1);
+    ControlTable.Page backup = group.table.readAll();
+    node.changeState("film", WITHDRAWN);
+    long withdrawalMs = node.catalogue.findRecord(0).version();
+    loseWrites(server, backup, true);
+    group.writeValue(ColdStartDetector.START_KEY, Long.toString(withdrawalMs - (isDrill ? 1 : 0)));
+    CatalogueEntry successor = node.publishTitle("film", 2);
+
+    server.pollNode(node);
+
+    Set<CatalogueEntry> expected = isDrill ? Set.of() : Set.of(film, successor);
+    assertThat(other.pollNode(node).withdrawnEntries()).isEqualTo(expected);
+    assertThat(node.catalogue.getUnavailableIds()).hasSameSizeAs(expected);
+    assertThat(node.catalogue.getWithdrawalSequences().isEmpty()).isEqualTo(isDrill);
+    assertThat(node.divergence.findReportedWithdrawals().containsKey("film")).isEqualTo(isDrill);
+    node.resolveTitles(DivergenceSelection.ALL, false);
+    assertThat(other.pollNode(node).withdrawnEntries()).isEmpty();
+    assertThat(node.catalogue.getUnavailableIds()).isEmpty();
+    assertThat(node.catalogue.getWithdrawalSequences()).isEmpty();
+  }
+
+  @Test
+  void reportedUndoEndsABindingWithdrawal() throws Exception {
+    node.publishTitle("film", 1);
+    ControlTable.Page backup = group.table.readAll();
+    node.changeState("film", WITHDRAWN);
+    server.pollNode(node);
+    node.changeState("film", AVAILABLE);
+    loseWrites(other, backup, true);
+    group.writeValue(ColdStartDetector.START_KEY, Long.toString(Long.MAX_VALUE));
+    server.pollNode(node);
+    assertThat(node.catalogue.getUnavailableIds()).containsExactly(0);
+
+    other.pollNode(node);
+
+    assertThat(node.catalogue.getUnavailableIds()).isEmpty();
   }
 
   /** Displaces every write id of the title, and leaves it available at a later version. */
