@@ -374,6 +374,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [log-1: a pinned split collapses when PIDs that a later map added are removed](bugs/log-1.md)
 - [log-2: a new control leader trusted a new stream of keep-alives](bugs/log-2.md)
 - [lost-first-map: a rollback to before the first map leaves viewers without lists](bugs/lost-first-map.md)
+- [reported-withdrawal: trackers know of a lost withdrawal, and let the title play](bugs/reported-withdrawal.md)
 - [lost-title-withdrawal: the withdrawal of a title that only followers have does not last](bugs/lost-title-withdrawal.md)
 - [maps-1: adding one PID crashed a tracker with open update streams](bugs/maps-1.md)
 - [maps-2: a paused control leader rolled followed maps back](bugs/maps-2.md)

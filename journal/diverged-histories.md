@@ -42,9 +42,8 @@ One inexact case remains, and it errs towards a report. After the import of a lo
 
 ## What a report may do
 
-A report blocks catalogue writes and nothing else. A tester wrote two tests that no design can both pass: a drill's reported withdrawal must stop no viewer, and a real one must stop all.
-I chose the first. After a real loss nearly every follower has the withdrawal already, since they poll every 5 s; after a drill only one has.
-`status` names the followers that lack it, and `catalogue diff` prints the command that makes it bind.
+A report blocks catalogue writes. A reported withdrawal also stops its name, unless it is later than the trackers' last start and so must be a drill's ([reported-withdrawal](bugs/reported-withdrawal.md)).
+For that one, and for a deletion, `status` names the followers that lack it, and `catalogue diff` prints the command that makes it bind.
 
 If one lost history deletes a name and another publishes it, the write ids show the fork. A follower that has both refuses the title, and the import calls it a conflict.
 

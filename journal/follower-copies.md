@@ -42,7 +42,7 @@ A file that another cluster's record names is left alone, since a deletion here 
 
 ## Limits
 
-- Trackers and peers do not enforce a diverged withdrawal, or a drill's server could stop production's title. An account service that never saw it issues passes; servers that saw it refuse them, but peers with cached pieces do not.
+- Trackers and peers do not enforce a diverged deletion, or a withdrawal that [must be a drill's](bugs/reported-withdrawal.md). An account service that never saw it issues passes; servers that saw it refuse them, but peers with cached pieces do not.
 - An account service finds the servers of a diverged title whose id was reused only in its stored locations.
 
 ## Tests

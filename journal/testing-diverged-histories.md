@@ -18,7 +18,7 @@ The scripts are in [system-tests/divergence](../system-tests/divergence). Most u
 | foreign-file | Loss | `catalogue import FILE` took the deletions of another `cluster_id` | Fixed |
 | revived-report | Loss | A restore brought back a drill's discarded report, and the next import deleted a title file | Fixed |
 | merged-forks | Loss | After two losses, one history's deletion and another's replacement were imported as one history | The import now has a conflict. Followers refuse the title until the decision, and the random test passes |
-| reported-withdrawal | Wrong answer | Followers that were added after the restore played a title whose lost withdrawal the trackers had on report | They still do, since a drill's report looks the same. `status` now names them |
+| reported-withdrawal | Wrong answer | Followers that were added after the restore played a title whose lost withdrawal the trackers had on report | [Fixed](bugs/reported-withdrawal.md) |
 | unknown-file | Wrong answer | A server with a lost title's file but not its record confirmed the withdrawal, and kept delivering | Fixed |
 | unadopted-viewer, early-withdrawal | Wrong answer | Viewers of a lost edition outlasted a withdrawal that came after its discard, or before its report | Fixed |
 | first-version | Wrong answer | A lost replacement outranked a publication after the restore | Fixed |

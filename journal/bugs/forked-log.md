@@ -8,4 +8,7 @@ Found by a model testing on real processes. Two voters were rolled back to disks
 
 **Fix.** It [rebuilds all its replicas](../explicit-founding.md#copies-that-are-ahead-of-a-rolled-back-group), and compares its copy before it starts any.
 
+**What no design can fix.** Without a leader, the returning tracker and the others each have acknowledged writes that the other side lacks, and only one log can go on. Preferring the majority would only change which writes are set aside, and waiting for the operator would stop withdrawals.
+So the side that loses is saved in `diverged-ID` and named by `status`, and followers report its title writes.
+
 **Test.** `restore/returning_replica_keeps_lost_log.py`, in both variants.

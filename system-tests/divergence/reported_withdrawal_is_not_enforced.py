@@ -40,7 +40,9 @@ def check_withdrawal():
     time.sleep(10)
     results.append(identify_playback(cluster, "recalled", contents, account=account))
     return (
-        results[0] != "the title" and named_count == 0 and (results[1] == "the title") != IS_CONTROL,
+        results[0] != "the title"
+        and named_count == 0
+        and (results[1] == "the title") != IS_CONTROL,
         f"status names {named_count} followers; before and after the discard: {results}",
     )
 

@@ -209,10 +209,27 @@ class DivergedCatalogueTest {
   }
 
   @Test
-  void followerThatLacksAReportedWithdrawalIsNamedUntilItIsRepeated() throws Exception {
+  void reportedWithdrawalBindsAFollowerThatLackedIt() throws Exception {
     publishTitle("film", "film");
     Path backup = createBackup();
     single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
+    var lostRecords = single.client.pollCatalogue("server-9", null).records();
+    single.restoreBackup(backup);
+    startServer();
+    await().atMost(TIMEOUT).until(() -> !locateServers("film").isEmpty());
+
+    single.client.reportDivergedRecords("server-9", lostRecords);
+
+    assertThatThrownBy(() -> locateServers("film")).hasMessageContaining("is withdrawn");
+    await().atMost(TIMEOUT).until(() -> listUnconfirmedIds().isEmpty());
+    assertThat(single.runner.runCommand("catalogue", "diff")).doesNotContain("withdraw-title");
+  }
+
+  @Test
+  void followerThatLacksAReportedDeletionIsNamedUntilAWithdrawal() throws Exception {
+    publishTitle("film", "film");
+    Path backup = createBackup();
+    single.runner.runCommand("title", "delete", "film");
     var lostRecords = single.client.pollCatalogue("server-9", null).records();
     single.restoreBackup(backup);
     startServer();
