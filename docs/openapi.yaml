@@ -1035,7 +1035,7 @@ components:
         changes: {type: array, items: {type: string}}
         conflicts: {type: array, items: {type: string}, description: Why an import keeps only the withdrawals.}
         commands: {type: array, items: {type: string}, description: 'Each repeats a write that an import leaves out, except a deletion or an undo.'}
-        enforcing_command: {type: [string, 'null'], description: Makes a reported withdrawal or deletion bind every follower, if it does not yet.}
+        enforcing_command: {type: [string, 'null'], description: Makes a reported withdrawal or deletion bind every follower that lacks it.}
     UnconfirmedFollower:
       type: object
       properties:
