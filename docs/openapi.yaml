@@ -990,7 +990,7 @@ components:
         signature: {type: string}
         write_ids: {type: array, items: {type: string}, description: 'The latest 16 writes to the title, oldest first.'}
         is_served: {type: boolean, description: Whether a server has had this successor of a replaced title. Omitted if false.}
-        keeps_file: {type: boolean, description: 'Whether an import has deleted or replaced the title, so that servers only rename its file. Omitted if false.}
+        keeps_file: {type: boolean, description: 'Whether an import has deleted or replaced the title, so that servers only rename its file. Omitted if false.'}
     CataloguePosition:
       type: object
       properties:
