@@ -1,6 +1,6 @@
 # repeated-growth: the shards' shares exceed the heap after `shard grow`
 
-Status: open
+Status: fixed
 
 Found by reading the fix of [trace-2](trace-2.md). Each addition within about 400 s of the last adds up to one more heap to the sum of the shares. I could not make a tracker exit.
 New peer ids filled every shard of three trackers throughout, at under 2,000 a second. One run each:
@@ -13,7 +13,11 @@ New peer ids filled every shard of three trackers throughout, at under 2,000 a s
 
 A tracker leads only some of its shards, and the estimates are high. One that leads all of them, or a worse mix of state, might still run out.
 
-**Considered, not built.** The earlier shards must keep their records, so only the added ones could get less. After three doublings they would get nothing, and refuse ordinary viewers as in trace-2.
-A limit on the sum of a tracker's leaders would not cover the state that a failover brings.
+**Fix.** The former shares are now weights, and a tracker divides its heap by the weights of its own replicas. The shares therefore always add up to the heap.
 
-**Test.** `HeapDividerTest.sharesFitTheHeapAfterRepeatedGrowth` is an expected failure.
+I had rejected that, since it lowers the earlier shards' limits, which was the cause of trace-2. But a moved title really is stored twice for 400 s. After a doubling, an earlier shard gets two thirds of its former share,
+and reaches that exactly when 1.5 times the usual state fills the tracker's heap. Trace-2's shards, at 60%, are then at 90%, below the 95% at which joins are refused. That is computed; its reproduction was not run again.
+
+**Not built.** A limit on the sum of what the replicas really hold needs a follower's estimate of the state that it would have as a leader.
+
+**Test.** `HeapDividerTest.sharesFitTheHeapAfterRepeatedGrowth` failed before. The test of the former shares now gives the tracker 1.5 times the heap, because its old values added up to more than the heap.

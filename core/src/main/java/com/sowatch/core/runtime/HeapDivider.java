@@ -3,28 +3,31 @@ package com.sowatch.core.runtime;
 import com.sowatch.core.ShardCapacity;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Timing;
+import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Divides a tracker's heap among its replicas. After an addition of shards, the earlier ones keep
- * their former share until the records of the titles that have moved expire. Thread-safe.
+ * Divides a tracker's heap among its replicas, by the share of all titles whose records each may
+ * hold. After an addition of shards, the earlier ones hold those of the titles that have moved
+ * until they expire. Thread-safe.
  */
 public final class HeapDivider {
   /** A viewer moves at its next refresh, and leaves the former shard when its leases have ended. */
   private static final int RETENTION_MS =
       Timing.REFRESH_MS + Timing.BUDGET_RECLAIM_MS + Timing.HOLDINGS_RETENTION_MS;
 
-  /** By the number of shards before an addition, when their former share ends. */
+  /** By the number of shards before an addition, when their moved records have expired. */
   private final NavigableMap<Integer, Long> endMsByShardCount = new TreeMap<>();
 
   private long heapBytes = ShardCapacity.UNLIMITED.heapBytes();
-  private int replicaCount = 1;
+  private List<Integer> localShardIds = List.of();
   private int shardCount = 1;
 
-  public synchronized void setHeap(long newHeapBytes, int newReplicaCount) {
+  public synchronized void setHeap(long newHeapBytes, Collection<Integer> newLocalShardIds) {
     heapBytes = newHeapBytes;
-    replicaCount = Math.max(1, newReplicaCount);
+    localShardIds = List.copyOf(newLocalShardIds);
   }
 
   public synchronized void recordRouting(RoutingTable routing, long nowMs) {
@@ -40,9 +43,16 @@ public final class HeapDivider {
 
   synchronized ShardCapacity computeCapacity(int shardId, long nowMs) {
     endMsByShardCount.values().removeIf(endMs -> nowMs >= endMs);
+    double weight = computeWeight(shardId);
+    double totalWeight = 0;
+    for (int localId : localShardIds) {
+      totalWeight += computeWeight(localId);
+    }
+    return new ShardCapacity((long) (heapBytes * weight / Math.max(weight, totalWeight)));
+  }
+
+  private double computeWeight(int shardId) {
     Integer previousCount = endMsByShardCount.higherKey(shardId);
-    double factor = previousCount == null ? 1 : (double) shardCount / previousCount;
-    return new ShardCapacity(
-        (long) (heapBytes * Math.clamp(factor, 1, replicaCount) / replicaCount));
+    return previousCount == null ? 1 : (double) shardCount / previousCount;
   }
 }

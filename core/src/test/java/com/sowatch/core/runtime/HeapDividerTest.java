@@ -6,7 +6,6 @@ import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.TrackerDirectory;
-import com.sowatch.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +16,9 @@ class HeapDividerTest {
   private final HeapDivider divider = new HeapDivider();
 
   @Test
-  void earlierShardsKeepTheirShareUntilTheMovedRecordsHaveExpired() {
+  void earlierShardsGetMoreUntilTheMovedRecordsHaveExpired() {
     divider.recordRouting(new RoutingTable(createDirectory(3), Map.of(), null, 6), 0);
-    divider.setHeap(600, 6);
+    divider.setHeap(900, IntStream.range(0, 6).boxed().toList());
     assertShares(200, 100, 1_000_000);
 
     var migration = new RoutingTable.Migration(createDirectory(3), 50);
@@ -29,21 +28,29 @@ class HeapDividerTest {
     divider.recordRouting(new RoutingTable(createDirectory(6), Map.of()), 2_000_000);
     divider.recordRouting(new RoutingTable(createDirectory(6), Map.of()), 2_300_000);
     assertShares(200, 100, 2_000_000 + Timing.HOLDINGS_RETENTION_MS);
-    assertShares(100, 100, 2_400_000);
+    assertShares(150, 150, 2_400_000);
   }
 
   @Test
-  @ExpectedFailure("repeated-growth")
   void sharesFitTheHeapAfterRepeatedGrowth() {
     divider.recordRouting(new RoutingTable(createDirectory(3), Map.of(), null, 12), 0);
     divider.recordRouting(new RoutingTable(createDirectory(12), Map.of(), null, 48), 200_000);
-    divider.setHeap(4_800, 48);
+    divider.setHeap(4_800, IntStream.range(0, 48).boxed().toList());
 
     assertThat(
             IntStream.range(0, 48)
                 .mapToLong(shardId -> divider.computeCapacity(shardId, 200_000).heapBytes())
                 .sum())
         .isLessThanOrEqualTo(4_800);
+  }
+
+  @Test
+  void trackerWithoutAddedShardsKeepsItsShares() {
+    divider.setHeap(600, List.of(0, 1, 2));
+
+    divider.recordRouting(new RoutingTable(createDirectory(3), Map.of(), null, 6), 0);
+
+    assertThat(divider.computeCapacity(2, 0).heapBytes()).isEqualTo(200);
   }
 
   private void assertShares(long earlierBytes, long addedBytes, long nowMs) {

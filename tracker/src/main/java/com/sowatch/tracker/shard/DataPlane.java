@@ -305,7 +305,7 @@ public final class DataPlane implements AutoCloseable {
   private synchronized void divideHeap() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     long sharedBytes = heapBytes - Math.min(IDLE_HEAP_BYTES, heapBytes / 2);
-    node.context.heap.setHeap(sharedBytes, node.replicas.size());
+    node.context.heap.setHeap(sharedBytes, node.replicas.keySet());
   }
 
   private ServingThread getThread(int shardId) {
