@@ -192,7 +192,7 @@ class HeldExchangesTest {
 
   @ParameterizedTest
   @CsvSource({"1, true", "100, false"})
-  void leaderReportsItsLoadUnlessMostSendersRetry(int retryingCount, boolean isLoadReported) {
+  void leaderReportsItsDatagramsUnlessMostSendersRetry(int retryingCount, boolean isReported) {
     startLeader();
     for (int step = 0; step < 12_000; step++) {
       int peerId = 1 + step % retryingCount;
@@ -206,8 +206,8 @@ class HeldExchangesTest {
       runFor(1);
     }
 
-    assertThat(runtime.getLoad().exchangesPerSecondByShardId().get(0) > 0)
-        .isEqualTo(isLoadReported);
+    assertThat(runtime.getDatagramRate() > 0).isEqualTo(isReported);
+    assertThat(runtime.getLoad().exchangesPerSecondByShardId().get(0)).isPositive();
   }
 
   @ParameterizedTest

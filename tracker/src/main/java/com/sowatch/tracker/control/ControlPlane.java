@@ -40,11 +40,10 @@ public final class ControlPlane implements AutoCloseable {
   /** Long enough for the control leader to spread the new leaders' addresses. */
   private static final Duration REDIRECT_STEP = Duration.ofSeconds(1);
 
-  /** Covers the longest interval of a playing viewer. */
-  private static final int MAX_REDIRECT_STEP_COUNT = 10;
+  /** Covers the interval of a viewer that polls. Others ask the successor after any loss. */
+  private static final int MAX_REDIRECT_STEP_COUNT = 5;
 
   private static final int MIN_REDIRECTS_PER_STEP = 20;
-  private static final double MIN_REDIRECT_SHARE = 0.05;
 
   private final ControlSettings settings;
   private final ReplicationHost host;
@@ -233,15 +232,13 @@ public final class ControlPlane implements AutoCloseable {
 
   /** Waits until few clients still come here. To the others, the stop would look like a crash. */
   private void redirectClients() throws InterruptedException {
-    double minCount = MIN_REDIRECTS_PER_STEP;
     for (int step = 0; step < MAX_REDIRECT_STEP_COUNT; step++) {
       long startCount = dataPlane.getMetrics().getRefusalCount(RefusalReason.NOT_LEADER);
       Thread.sleep(REDIRECT_STEP);
       long count = dataPlane.getMetrics().getRefusalCount(RefusalReason.NOT_LEADER) - startCount;
-      if (count < minCount) {
+      if (count < MIN_REDIRECTS_PER_STEP) {
         return;
       }
-      minCount = Math.max(minCount, MIN_REDIRECT_SHARE * count);
     }
   }
 
