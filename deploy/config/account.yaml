@@ -6,6 +6,8 @@ account_keys_file: /etc/sowatch/account.keys
 trackers:
   urls: [https://10.0.0.1:7402, https://10.0.0.2:7402, https://10.0.0.3:7402]
   trust_file: /etc/sowatch/tls.pem
+# Saves each join a request. Remove it if a proxy decides which titles a user may watch.
+includes_descriptors: true
 # For Prometheus; keep it from viewers.
 health_address: 10.0.0.4:7421
 health_tls:

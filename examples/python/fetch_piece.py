@@ -39,6 +39,7 @@ REPLY_TIMEOUT_SECONDS = 0.6
 SPACING_SECONDS = 3.5
 EARLY_SEND_COUNT = 5
 TIMEOUT_SECONDS = 30
+MAX_IDLE_SECONDS = 15  # A source closes an idle connection after 20 s.
 
 Endpoint = tuple[str, int]
 
@@ -233,23 +234,27 @@ def fetch_url(url: str, authorization: str | None, method: str = "GET") -> bytes
         return bytes(response.read())
 
 
-def fetch_from_source(endpoint: Endpoint, key_hash: bytes, path: str, authorization: str) -> bytes:
-    """Sends the request only after the source has proved the key whose SHA-256 is key_hash."""
+def connect_to_source(endpoint: Endpoint, key_hash: bytes) -> http.client.HTTPSConnection:
+    """Returns a connection whose source has proved the key whose SHA-256 is key_hash."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE  # The key is checked below.
     host, port = endpoint
     connection = http.client.HTTPSConnection(host, port, timeout=TIMEOUT_SECONDS, context=context)
-    with contextlib.closing(connection):
-        connection.connect()
-        assert isinstance(connection.sock, ssl.SSLSocket)
-        certificate = x509.load_der_x509_certificate(connection.sock.getpeercert(True) or b"")
-        key = certificate.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
-        verify_digest(f"the key of {host}", key, key_hash)
-        connection.request("GET", path, headers={"Authorization": authorization})
-        response = connection.getresponse()
-        if response.status != 200:
-            raise ProtocolError(f"{path} on {host} has status {response.status}")
-        return response.read()
+    connection.connect()
+    connection.auto_open = 0  # A new connection would skip the check.
+    assert isinstance(connection.sock, ssl.SSLSocket)
+    certificate = x509.load_der_x509_certificate(connection.sock.getpeercert(True) or b"")
+    key = certificate.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
+    verify_digest(f"the key of {host}", key, key_hash)
+    return connection
+
+
+def fetch_from_source(connection: http.client.HTTPConnection, path: str, token: str) -> bytes:
+    connection.request("GET", path, headers={"Authorization": token})
+    response = connection.getresponse()
+    if response.status != 200:
+        raise ProtocolError(f"{path} on {connection.host} has status {response.status}")
+    return response.read()
 
 
 def verify_digest(name: str, content: bytes, expected_digest: bytes) -> None:
@@ -259,19 +264,19 @@ def verify_digest(name: str, content: bytes, expected_digest: bytes) -> None:
 
 def fetch_piece(account_url: str, title_name: str, piece_index: int) -> tuple[int, bytes]:
     """Returns the id of the source that the tracker assigned, and the verified piece."""
-    credential = json.loads(fetch_url(f"{account_url}/v1/credentials", None, "POST"))["credential"]
     query = urllib.parse.urlencode({"title": title_name})
-    descriptor = json.loads(
+    grant = json.loads(fetch_url(f"{account_url}/v1/credentials?{query}", None, "POST"))
+    credential = grant["credential"]
+    descriptor = grant.get("descriptor") or json.loads(
         fetch_url(f"{account_url}/v1/descriptor?{query}", f"Bearer {credential}")
     )
     title_id = descriptor["title"]["id"]
 
     server = descriptor["servers"][0]
+    source = parse_endpoint(server["endpoint"]), base64.b64decode(server["key_fingerprint"])
+    connection = connect_to_source(*source)
     manifest = fetch_from_source(
-        parse_endpoint(server["endpoint"]),
-        base64.b64decode(server["key_fingerprint"]),
-        f"/v1/titles/{title_id}/manifest",
-        f"Sowatch-Pass {descriptor['access_pass']}",
+        connection, f"/v1/titles/{title_id}/manifest", f"Sowatch-Pass {descriptor['access_pass']}"
     )
     verify_digest("the manifest", manifest, bytes.fromhex(descriptor["manifest_digest"]))
     magic, version, byte_count, piece_bytes = struct.unpack_from(">4sIQI", manifest)
@@ -285,15 +290,20 @@ def fetch_piece(account_url: str, title_name: str, piece_index: int) -> tuple[in
     if not 0 <= piece_index < len(piece_digests):
         raise ProtocolError(f"piece_index must be from 0 to {len(piece_digests) - 1}")
 
+    idle_start_time = time.monotonic()
     route = find_home_route(title_id, descriptor["trackers"])
     session = TrackerSession(credential, descriptor["access_pass"], route)
     assignment = session.join_title(title_id, piece_index)
-    piece = fetch_from_source(
-        assignment.endpoint,
-        assignment.key_fingerprint,
-        f"/v1/titles/{title_id}/pieces/{piece_index}",
-        "Sowatch-Ticket " + base64.urlsafe_b64encode(assignment.ticket).decode().rstrip("="),
-    )
+    is_expired = time.monotonic() - idle_start_time > MAX_IDLE_SECONDS
+    if is_expired or (assignment.endpoint, assignment.key_fingerprint) != source:
+        connection.close()
+        connection = connect_to_source(assignment.endpoint, assignment.key_fingerprint)
+    with contextlib.closing(connection):
+        piece = fetch_from_source(
+            connection,
+            f"/v1/titles/{title_id}/pieces/{piece_index}",
+            "Sowatch-Ticket " + base64.urlsafe_b64encode(assignment.ticket).decode().rstrip("="),
+        )
     verify_digest(f"piece {piece_index}", piece, piece_digests[piece_index])
     session.release_lease()
     return assignment.source_id, piece

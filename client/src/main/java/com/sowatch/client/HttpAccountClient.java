@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
+import com.sowatch.protocol.content.JoinGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.io.ServiceRequests;
 import com.sowatch.protocol.io.Urls;
 import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.source.net.MultiAddressClient;
+import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -20,6 +22,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +36,18 @@ public final class HttpAccountClient implements AccountClient {
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
   private static final String CREDENTIALS_PATH = "/v1/credentials";
 
+  /** A viewer takes a descriptor as proof that its title is not withdrawn now. */
+  private static final int MAX_EARLY_DESCRIPTOR_AGE_MS = 2_000;
+
   private final URI serviceUri;
   private final HttpClient httpClient;
   private final MultiAddressClient sender;
   private final @Nullable AddressFamily family;
+  private final AtomicReference<@Nullable String> firstTitleName = new AtomicReference<>();
+  private final AtomicReference<@Nullable EarlyDescriptor> earlyDescriptor =
+      new AtomicReference<>();
+
+  private record EarlyDescriptor(String titleName, JoinGrant grant, long receivedMs) {}
 
   /** Uses the JDK's default trust store. */
   public HttpAccountClient(URI serviceUri) {
@@ -73,6 +84,15 @@ public final class HttpAccountClient implements AccountClient {
     this.family = family;
   }
 
+  /**
+   * Asks for the descriptor of {@code titleName} with the next credential, which saves a round trip
+   * if a viewer opens that title right after its start. Returns this client.
+   */
+  public HttpAccountClient setFirstTitle(String titleName) {
+    firstTitleName.set(titleName);
+    return this;
+  }
+
   @Override
   public AccountClient selectFamily(AddressFamily newFamily) {
     return new HttpAccountClient(serviceUri, httpClient, sender, newFamily);
@@ -80,12 +100,28 @@ public final class HttpAccountClient implements AccountClient {
 
   @Override
   public CredentialGrant fetchCredential(@Nullable Credential previous) throws IOException {
-    return sendRequest("POST", CREDENTIALS_PATH, previous, CredentialGrant::fromJson);
+    String titleName = firstTitleName.getAndSet(null);
+    if (titleName == null) {
+      return sendRequest("POST", CREDENTIALS_PATH, previous, CredentialGrant::fromJson);
+    }
+    JoinGrant grant =
+        sendRequest(
+            "POST", CREDENTIALS_PATH + formatTitleQuery(titleName), previous, JoinGrant::fromJson);
+    earlyDescriptor.set(new EarlyDescriptor(titleName, grant, MonotonicClock.readMs()));
+    return grant.credential();
   }
 
   @Override
   public TitleDescriptor fetchDescriptor(String titleName, Credential credential)
       throws IOException {
+    EarlyDescriptor early = earlyDescriptor.getAndSet(null);
+    if (early != null
+        && early.grant.descriptor() != null
+        && early.titleName.equals(titleName)
+        && early.grant.credential().credential().equals(credential)
+        && MonotonicClock.readMs() - early.receivedMs <= MAX_EARLY_DESCRIPTOR_AGE_MS) {
+      return early.grant.descriptor();
+    }
     return sendRequest(
         "GET", formatDescriptorPath(titleName), credential, TitleDescriptor::fromJson);
   }
@@ -114,7 +150,11 @@ public final class HttpAccountClient implements AccountClient {
   }
 
   private String formatDescriptorPath(String titleName) {
-    return "/v1/descriptor?title="
+    return "/v1/descriptor" + formatTitleQuery(titleName);
+  }
+
+  private String formatTitleQuery(String titleName) {
+    return "?title="
         + URLEncoder.encode(titleName, UTF_8)
         + (family == null ? "" : "&family=" + family.name().toLowerCase(Locale.ROOT));
   }
@@ -149,7 +189,7 @@ public final class HttpAccountClient implements AccountClient {
       throw switch (status) {
         // A request for a credential needs none, so another credential would not help.
         case 401 ->
-            path.equals(CREDENTIALS_PATH)
+            path.startsWith(CREDENTIALS_PATH)
                 ? new AccessRefusedException(prefix + message)
                 : new CredentialRejectedException(prefix + message, isStale);
         case 403 -> new AccessRefusedException(prefix + message);

@@ -56,7 +56,8 @@ public final class LocalDelivery {
             null,
             List.of(),
             AccountConfig.ForwardedHeader.X_FORWARDED_FOR,
-            false);
+            false,
+            true);
     accountService = startRole(AccountConfig.ROLE, "account", config);
     processesByProbe.put(accountUri.resolve("/healthz"), accountService);
   }

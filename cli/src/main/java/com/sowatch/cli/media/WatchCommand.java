@@ -104,7 +104,9 @@ public final class WatchCommand implements Callable<Integer> {
         HttpClient.newBuilder().sslContext(ClientTls.createContext(trust.getFile())).build();
     preloader.awaitLibraries();
     ViewerBuilder builder =
-        Viewer.createBuilder(new HttpAccountClient(accountUri, httpClient), stateDirectory)
+        Viewer.createBuilder(
+                new HttpAccountClient(accountUri, httpClient).setFirstTitle(titleName),
+                stateDirectory)
             .setUploadPort(uploadPort)
             .setSlotCount(slotCount)
             .setCacheBytes(cacheMegabytes * 1_000_000L);

@@ -345,7 +345,8 @@ class DeliveryTest {
             null,
             List.of(),
             AccountConfig.ForwardedHeader.X_FORWARDED_FOR,
-            true);
+            true,
+            false);
     try (AccountService service = AccountService.start(config);
         HttpClient https =
             HttpClient.newBuilder()

@@ -6,6 +6,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.io.RecordJson;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
@@ -54,6 +55,13 @@ final class DocumentCodec {
       throw new IllegalArgumentException(
           "malformed " + type.getSimpleName() + ": " + e.getOriginalMessage(), e);
     }
+  }
+
+  /** Returns the JSON of the object under {@code key} of a well-formed document, or null. */
+  static byte @Nullable [] findObject(byte[] json, String key) {
+    return MAPPER.readTree(json).path(key) instanceof ObjectNode object
+        ? encodeDocument(object)
+        : null;
   }
 
   private static final class EndpointDeserializer extends ValueDeserializer<Endpoint> {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * @param trustedProxies the addresses or prefixes whose {@code forwardedHeader} names the viewer
  * @param grantsCopies grants titles by id alone, which copies inside ISPs need. It is off by
  *     default, since it lets any viewer list and play the catalogue; set it if that is public
+ * @param includesDescriptors lets a request for a credential get a descriptor too, which saves a
+ *     join one round trip; see journal/join-cost.md. It is off by default, since a proxy may
+ *     authorize titles by the path of descriptors; set it unless one does
  */
 public record AccountConfig(
     @Default("127.0.0.1:7420") Endpoint listenAddress,
@@ -40,7 +43,8 @@ public record AccountConfig(
     @Nullable TlsFiles healthTls,
     @Default("[]") List<String> trustedProxies,
     @Default("x_forwarded_for") ForwardedHeader forwardedHeader,
-    @Default("false") boolean grantsCopies) {
+    @Default("false") boolean grantsCopies,
+    @Default("false") boolean includesDescriptors) {
   public static final String ROLE = "account";
 
   /** Only one is read, because a proxy passes on whatever a client put in the other. */

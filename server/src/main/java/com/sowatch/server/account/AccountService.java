@@ -23,6 +23,7 @@ import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.content.CredentialGrant;
+import com.sowatch.protocol.content.JoinGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.io.ServiceRequests;
 import com.sowatch.protocol.wire.ExchangeJson;
@@ -186,7 +187,7 @@ public final class AccountService implements AutoCloseable {
   }
 
   /** Only the session key of an earlier credential can claim a peer id. */
-  private void sendCredential(HttpCall call) throws IOException {
+  private void sendCredential(HttpCall call) throws IOException, InterruptedException {
     String address = call.getQueryParameter("address");
     if (address != null && !config.attestsRequestedAddresses()) {
       throw new HttpError(403, "address is not allowed: attests_requested_addresses is false");
@@ -203,7 +204,27 @@ public final class AccountService implements AutoCloseable {
         previous != null ? previous.peerId() : random.nextLong(MIN_VIEWER_ID, Long.MAX_VALUE);
     Instant expiry = now.plusSeconds(config.credentialSeconds());
     Credential credential = keys.readValue().issueCredential(Role.VIEWER, peerId, expiry, attested);
-    sendSecret(call, new CredentialGrant(credential, config.credentialSeconds()).toJson());
+    var grant = new CredentialGrant(credential, config.credentialSeconds());
+    sendSecret(call, new JoinGrant(grant, findFirstDescriptor(call, credential.token())).toJson());
+  }
+
+  /** Leaves every error, wait and doubt to the request for the descriptor that then follows. */
+  private @Nullable TitleDescriptor findFirstDescriptor(HttpCall call, Token viewer)
+      throws IOException, InterruptedException {
+    if (!config.includesDescriptors()
+        || call.getQueryParameter("title") == null
+        || !catalogue.isCurrent()) {
+      return null;
+    }
+    try {
+      String name = findTitleName(call);
+      var title = new TitleSelector(name, parseTitleId(call));
+      return locations.isCached(title) && findStoppedRecord(title) == null
+          ? createDescriptor(call, name, viewer)
+          : null;
+    } catch (HttpError _) {
+      return null;
+    }
   }
 
   private void sendDescriptor(HttpCall call) throws IOException, InterruptedException {
@@ -215,7 +236,11 @@ public final class AccountService implements AutoCloseable {
       call.setResponseHeader("WWW-Authenticate", "Bearer");
       throw new HttpError(401, "an unexpired viewer credential is required");
     }
-    String name = findTitleName(call);
+    sendSecret(call, createDescriptor(call, findTitleName(call), viewer).toJson());
+  }
+
+  private TitleDescriptor createDescriptor(HttpCall call, String name, Token viewer)
+      throws IOException, InterruptedException {
     Endpoint attested = viewer.attestedAddress();
     InetAddress address =
         attested != null
@@ -254,7 +279,7 @@ public final class AccountService implements AutoCloseable {
                 MonotonicClock.readMs()),
             findStateVersion(location),
             location.tree());
-    sendSecret(call, descriptor.selectFamily(parseFamily(call, address)).toJson());
+    return descriptor.selectFamily(parseFamily(call, address));
   }
 
   /** A cached location may predate both a withdrawal and its undo. */
