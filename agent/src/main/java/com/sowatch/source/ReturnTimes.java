@@ -2,6 +2,7 @@ package com.sowatch.source;
 
 import static com.sowatch.source.SendSchedule.NEVER;
 
+import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Timing;
 
 /**
@@ -13,10 +14,11 @@ final class ReturnTimes {
   private int delayMs;
   private int usedCount;
 
-  /** A {@code newDelayMs} of 0 gives no time. */
-  void setTimes(long heartbeatDueMs, int newDelayMs) {
-    nextMs = newDelayMs == 0 ? NEVER : heartbeatDueMs + newDelayMs;
-    delayMs = newDelayMs;
+  /** A {@code returnDelayMs} of 0 gives no time. */
+  void setTimes(long heartbeatDueMs, Acknowledgement acknowledgement) {
+    int firstDelayMs = acknowledgement.returnDelayMs();
+    nextMs = firstDelayMs == 0 ? NEVER : heartbeatDueMs + firstDelayMs;
+    delayMs = acknowledgement.getSecondReturnDelayMs();
     usedCount = 0;
   }
 

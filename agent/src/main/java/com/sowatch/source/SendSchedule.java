@@ -32,6 +32,12 @@ final class SendSchedule {
   /** The mean spacing of datagrams to a shard that has failed for as long as a stamp lasts. */
   private static final int BACKOFF_SPACING_MS = 6_000;
 
+  /** From this interval on, a link is sparse: it has too few heartbeats to leave a loss to them. */
+  private static final int MIN_SPARSE_INTERVAL_MS = 6_000;
+
+  /** The mean spacing of a sparse link's datagrams to a silent shard: about its normal rate. */
+  private static final int SPARSE_SPACING_MS = 10_000;
+
   /**
    * The mean spacing of a viewer's probes from a fallback shard. All viewers return within it, with
    * several datagrams each. See journal/recovery-burst.md.
@@ -96,10 +102,11 @@ final class SendSchedule {
   }
 
   private boolean isAttemptFree(long timeMs) {
-    // A first return asks the leader and its successor, and a third replica to save a stamp.
+    // A first return asks the leader and its successor, and a third replica to save a stamp. A
+    // sparse link has asked both before.
     long stampEndMs = answeredMs + Timing.STAMP_VALIDITY_MS;
     boolean isLastChance = roundStartMs < stampEndMs && returnTimes.getNextMs() > stampEndMs;
-    int silentCount = returnNumber > 1 ? 1 : isLastChance ? 3 : 2;
+    int silentCount = returnNumber > 1 || isSparse() ? 1 : isLastChance ? 3 : 2;
     int freeCount = isPaced() || hasHint ? MAX_ATTEMPT_COUNT : silentCount;
     return returnNumber > 0 && attemptCount < freeCount && !isAfterRound(timeMs);
   }
@@ -114,6 +121,10 @@ final class SendSchedule {
     // Under a pace, more attempts would multiply the loss that a small excess causes.
     int maxCount = isPaced() ? 2 : Math.max(usualAttemptCount, isLoss ? MAX_ATTEMPT_COUNT : 1);
     return (attemptCount < maxCount && !isUnreachable(timeMs)) || isAttemptFree(timeMs);
+  }
+
+  boolean isSparse() {
+    return intervalMs >= MIN_SPARSE_INTERVAL_MS;
   }
 
   boolean isPaced() {
@@ -164,10 +175,20 @@ final class SendSchedule {
     isSourceMissing = true;
   }
 
-  /** Moves the heartbeat to now if most of its interval has passed. */
+  /** Moves a polling heartbeat to now if most of its interval has passed. */
   void advanceHeartbeat(long nowMs) {
-    if (unansweredSinceMs == NEVER && !isHalfRate && nowMs >= scheduledMs - intervalMs / 3) {
+    if (unansweredSinceMs == NEVER
+        && !isHalfRate
+        && !isSparse()
+        && nowMs >= scheduledMs - intervalMs / 3) {
       scheduledMs = Math.min(scheduledMs, nowMs);
+    }
+  }
+
+  /** Sends the next heartbeat no later than a polling link would. */
+  void hastenHeartbeat() {
+    if (unansweredSinceMs == NEVER && !isHalfRate && isSparse()) {
+      scheduledMs = Math.min(scheduledMs, lastSentMs + Timing.PIECE_DEADLINE_MS);
     }
   }
 
@@ -245,13 +266,10 @@ final class SendSchedule {
   }
 
   private int drawSpacingMs(RandomGenerator random, long nowMs) {
-    // A link with a long interval has no source to keep listed.
-    int spacingMs =
-        intervalMs >= BACKOFF_SPACING_MS
-            ? BACKOFF_SPACING_MS
-            : Math.min(intervalMs * 3 / 4, RETRY_SPACING_MS);
-    if (isProbing || returnNumber > 0 || isBackedOff(nowMs)) {
-      int meanMs = isProbing ? PROBE_SPACING_MS : Math.min(2 * spacingMs, BACKOFF_SPACING_MS);
+    int spacingMs = Math.min(intervalMs * 3 / 4, RETRY_SPACING_MS);
+    if (isProbing || isSparse() || returnNumber > 0 || isBackedOff(nowMs)) {
+      int backoffMs = isSparse() ? SPARSE_SPACING_MS : Math.min(2 * spacingMs, BACKOFF_SPACING_MS);
+      int meanMs = isProbing ? PROBE_SPACING_MS : backoffMs;
       spacingMs = random.nextInt(meanMs * 3 / 4, meanMs * 5 / 4);
     }
     return Math.max(spacingMs, paceMs);
@@ -333,7 +351,7 @@ final class SendSchedule {
     scheduledMs = firstSentMs + intervalMs;
     heartbeatDueMs = Math.max(scheduledMs, paceEndMs);
     firstReturnMs = heartbeatDueMs + acknowledgement.returnDelayMs();
-    returnTimes.setTimes(heartbeatDueMs, acknowledgement.returnDelayMs());
+    returnTimes.setTimes(heartbeatDueMs, acknowledgement);
     if (!isRefused) {
       budget.onAcknowledged();
     }

@@ -5,6 +5,7 @@ import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Hint;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
@@ -251,13 +252,15 @@ public final class TrackerClient {
 
   /**
    * Repeats early what a deadline depends on: a request for a missing source, and the heartbeat of
-   * a server. A refresh goes to the leader, its successor and the leader again. Repeating every
-   * heartbeat would double the load of an outage.
+   * a server. A sparse link asks the leader and its successor, and follows a hint from there. A
+   * polling link asks the leader again for a refresh, but repeating its heartbeats would double the
+   * load of an outage.
    */
   private void repeatIfUrgent(TrackerLink link, long timeMs) {
     Purpose purpose = link.pendingExchange == null ? null : link.pendingExchange.purpose();
     boolean isUrgent = isServer || purpose == Purpose.JOIN || purpose == Purpose.REPAIR;
-    int attemptCount = isUrgent ? Integer.MAX_VALUE : purpose == Purpose.REFRESH ? 3 : 1;
+    int routineCount = link.schedule.isSparse() ? 2 : purpose == Purpose.REFRESH ? 3 : 1;
+    int attemptCount = isUrgent ? Integer.MAX_VALUE : routineCount;
     if (link.schedule.isRepetitionUseful(attemptCount, timeMs)) {
       link.schedule.requestSend(timeMs);
     }
@@ -317,6 +320,16 @@ public final class TrackerClient {
           other.requestExchange(nowMs);
         }
       }
+    }
+  }
+
+  /** Handles an authenticated hint. It counts only if no exchange has followed the one it names. */
+  public void onHint(Hint hint, long nowMs) {
+    TrackerLink link = findLink(hint.shardId());
+    if (link != null
+        && hint.incarnation() == incarnation
+        && hint.sequence() == link.latestSequence) {
+      link.requestExchange(nowMs);
     }
   }
 
@@ -384,7 +397,7 @@ public final class TrackerClient {
     }
     int replyTimeoutMs = schedule.getReplyTimeoutMs(exchange.purpose().isListRequest());
     schedule.onSent(random, nowMs);
-    if (schedule.hasJustReturned()) {
+    if (schedule.hasJustReturned() && !schedule.isSparse()) {
       link.search.startSweep();
     }
     schedule.setTimeoutMs(

@@ -39,6 +39,7 @@ public final class TrackerLink {
   boolean isCopier;
   @Nullable Exchange pendingExchange;
   long firstSentMs;
+  long latestSequence;
 
   /**
    * The holdings sequence of the latest offer that was lower than its predecessor. Once the shard
@@ -177,6 +178,13 @@ public final class TrackerLink {
     }
   }
 
+  /** Sends the next heartbeat no later than a polling link would. It takes no token. */
+  public void hastenHeartbeat() {
+    if (!dormancy.isDormant()) {
+      schedule.hastenHeartbeat();
+    }
+  }
+
   /** Asks for the exchange that the shard needs before it lists the source. */
   void requestRegistration(long nowMs) {
     requestExchange(Math.max(nowMs, registrationNotBeforeMs));
@@ -196,6 +204,7 @@ public final class TrackerLink {
 
   void beginExchange(@Nullable Exchange exchange, long nowMs) {
     pendingExchange = exchange;
+    latestSequence = exchange == null ? latestSequence : exchange.sequence();
     firstSentMs = nowMs;
     isExchangeRequested = false;
   }

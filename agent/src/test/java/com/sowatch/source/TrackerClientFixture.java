@@ -51,6 +51,7 @@ abstract class TrackerClientFixture {
   final TrackerClient client = createClient(8_000, 2);
   final TrackerLink link = client.openLink(DIRECTORY.getRoute(0), 0);
   TrackerClient.Request request = TrackerClient.Request.HEARTBEAT;
+  int intervalMs = INTERVAL_MS;
   int returnDelayMs;
   int acceptedReplyCount;
   long nowMs;
@@ -84,7 +85,7 @@ abstract class TrackerClientFixture {
         new Acknowledgement(
             new Stamp(1, nowMs, 0),
             isEchoFresh,
-            INTERVAL_MS,
+            intervalMs,
             requireNonNull(exchange.offer()).update().sequence(),
             leaseCount,
             1,

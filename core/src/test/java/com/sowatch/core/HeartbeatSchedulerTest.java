@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class HeartbeatSchedulerTest {
   private static final int MAX_NORMAL_INTERVAL_MS =
-      HeartbeatScheduler.VIEWER_INTERVAL_MS + HeartbeatScheduler.JITTER_MS;
+      HeartbeatScheduler.POLLING_INTERVAL_MS + HeartbeatScheduler.JITTER_MS;
 
   private final ShardFixture fixture = new ShardFixture();
   private final ScriptedClient viewer = fixture.addViewer(0);

@@ -88,6 +88,13 @@ final class ScriptedClient {
     setOriginPort(40_000);
   }
 
+  /** Declares the capability, and echoes a stamp so that the shard may send hints. */
+  void acceptHints() {
+    capabilities = Capabilities.HINTS;
+    setReachability(Reachability.OPEN);
+    sendHeartbeat();
+  }
+
   void setOriginPort(int originPort) {
     sender =
         new RoutedSender(

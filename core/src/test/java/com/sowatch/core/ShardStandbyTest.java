@@ -3,6 +3,7 @@ package com.sowatch.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.alto.MapTopology;
+import com.sowatch.core.hint.HintQueue;
 import com.sowatch.core.index.Locator;
 import com.sowatch.core.index.ServerIndex;
 import com.sowatch.core.index.SwarmRegistry;
@@ -87,7 +88,7 @@ class ShardStandbyTest {
             new EndpointLedger(writer),
             new PathRegistry(ShardFixture.AUTHENTICATOR),
             0);
-    var ledger = new LeaseLedger(0, table, writer, registry, swarms, 9, 0);
+    var ledger = new LeaseLedger(0, table, writer, registry, swarms, new HintQueue(0, 0), 9, 0);
     Map<Long, Member> members = new TreeMap<>();
     registry.scheduleInheritedMembers(member -> {
       members.put(member.peerId, member);

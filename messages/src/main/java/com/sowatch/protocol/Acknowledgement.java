@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param idleCells the cells in which fewer than {@code leaseCount} leases are charged
  * @param mapping the datagram's origin, unless the exchange had that origin's cookie
  * @param returnDelayMs if the next exchange gets no answer, the sender returns this long after it
- *     was due, and again after the same time; 0 leaves that to the sender
+ *     was due, and again after {@link #getSecondReturnDelayMs}; 0 leaves that to the sender
  */
 public record Acknowledgement(
     Stamp stamp,
@@ -31,7 +31,7 @@ public record Acknowledgement(
     @OptionalField int returnDelayMs) {
 
   public Acknowledgement {
-    Arguments.checkRange("intervalMs", intervalMs, 100, Timing.STAMP_VALIDITY_MS);
+    Arguments.checkRange("intervalMs", intervalMs, 100, Timing.LEASE_MS);
     Arguments.checkRange("returnDelayMs", returnDelayMs, 0, 65_535);
     Arguments.checkRange("leaseCount", leaseCount, 0, Limits.MAX_SLOT_COUNT);
     Arguments.checkRange("demandWeight", demandWeight, 0, 65_535);
@@ -60,6 +60,11 @@ public record Acknowledgement(
         idleCells,
         null,
         0);
+  }
+
+  /** Returns the time from the first return to the second. */
+  public int getSecondReturnDelayMs() {
+    return Math.max(returnDelayMs, Math.min(intervalMs, Timing.STAMP_VALIDITY_MS) * 3 / 4);
   }
 
   /** Returns an upper bound on the leases that are charged to the sender. */

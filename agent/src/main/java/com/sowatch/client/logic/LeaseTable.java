@@ -3,11 +3,9 @@ package com.sowatch.client.logic;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Cadence;
-import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
-import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Numbers;
@@ -15,7 +13,6 @@ import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.SourceList;
-import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Usage;
 import java.util.ArrayList;
@@ -25,11 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The assignments that a viewer holds. */
 final class LeaseTable implements SourceSelector {
-  /** About the notice that a source gives before it evicts a piece. */
-  private static final int FORMER_RANGE_MS = 12_000;
-
-  /** A demand that moves further than this is for another read position. */
-  private static final int MAX_ADVANCE_PIECE_COUNT = 3;
 
   /** A due piece waits this long, and the guard, for a window before it asks for another. */
   private static final int MAX_WINDOW_WAIT_MS = Cadence.START_TOLERANCE_MS + LeaseWindow.CELL_MS;
@@ -37,130 +29,8 @@ final class LeaseTable implements SourceSelector {
   /** A list that takes longer than a reply may is not just delayed by a lost datagram. */
   private static final int LIST_TIMEOUT_MS = Timing.REPLY_TIMEOUT_MS;
 
-  private record FormerRange(int firstPiece, int endPiece, long expiryMs) {}
-
-  /** An assignment, kept current by later lists and extensions. */
-  private static final class LeasedSource implements Source {
-    final int shardId;
-    final LeaseSchedule schedule = new LeaseSchedule();
-    Assignment assignment;
-    int firstPiece;
-    int endPiece;
-
-    /** Ranges that the shard confirmed for another of the viewer's read positions. */
-    List<FormerRange> formerRanges = List.of();
-
-    long rangeMs;
-    long expiryMs;
-    long deliveredBytes;
-    boolean hasDelivered;
-    boolean isBusy;
-
-    /** It gets no new transfer, and is given up when its current one ends. */
-    boolean isDropped;
-
-    /** The latest list left it out. It is used until the paths to that list's peers are open. */
-    boolean isReplaced;
-
-    /** Null for a server. */
-    @Nullable PeerConnector connector;
-
-    LeasedSource(int shardId, Assignment assignment) {
-      this.shardId = shardId;
-      this.assignment = assignment;
-    }
-
-    long getLeaseId() {
-      return assignment.ticket().leaseId();
-    }
-
-    /** A relayed assignment has a second lease, on its relay. */
-    int getLeaseCount() {
-      return assignment.relay() == null ? 1 : 2;
-    }
-
-    boolean canServe(int titleId, int piece, long nowMs) {
-      return !isDropped
-          && assignment.ticket().titleId() == titleId
-          && ((isServer() && !isEarly())
-              || (firstPiece <= piece && piece < endPiece)
-              || isInFormerRange(piece, nowMs))
-          && nowMs + Timing.PIECE_DEADLINE_MS <= expiryMs;
-    }
-
-    boolean isEarly() {
-      return assignment.skippedPieceCount() > 0;
-    }
-
-    private boolean isInFormerRange(int piece, long nowMs) {
-      for (FormerRange range : formerRanges) {
-        if (range.firstPiece() <= piece && piece < range.endPiece() && nowMs < range.expiryMs()) {
-          return true;
-        }
-      }
-      return false;
-    }
-
-    void setRange(int newFirstPiece, int newEndPiece, long nowMs) {
-      // The answer about one run of pieces replaces what was known about that run only.
-      boolean isOtherRun = newFirstPiece > endPiece || newEndPiece < firstPiece;
-      boolean isLaterInRun = newFirstPiece > firstPiece + MAX_ADVANCE_PIECE_COUNT;
-      if (firstPiece < endPiece && (isOtherRun || isLaterInRun)) {
-        formerRanges = new ArrayList<>(formerRanges);
-        formerRanges.removeIf(range -> nowMs >= range.expiryMs());
-        int formerEndPiece = isOtherRun ? endPiece : Math.min(endPiece, newFirstPiece);
-        formerRanges.add(new FormerRange(firstPiece, formerEndPiece, rangeMs + FORMER_RANGE_MS));
-      }
-      firstPiece = newFirstPiece;
-      endPiece = newEndPiece;
-      rangeMs = nowMs;
-    }
-
-    @Override
-    public long getSourceId() {
-      return assignment.sourceId();
-    }
-
-    @Override
-    public Endpoint getEndpoint() {
-      Path path = getPath();
-      return path == null ? assignment.endpoint() : path.getEndpoint();
-    }
-
-    @Override
-    public @Nullable KeyFingerprint getKeyFingerprint() {
-      return assignment.keyFingerprint();
-    }
-
-    @Override
-    public @Nullable Path getPath() {
-      return connector == null ? null : connector.getOpenPath();
-    }
-
-    @Override
-    public @Nullable Relay getRelay() {
-      return assignment.relay();
-    }
-
-    boolean isReady() {
-      return connector == null || connector.getOpenPath() != null;
-    }
-
-    @Override
-    public boolean isServer() {
-      return assignment.isServer();
-    }
-
-    @Override
-    public Ticket getTicket() {
-      return assignment.ticket();
-    }
-
-    @Override
-    public long getExpiryMs() {
-      return expiryMs;
-    }
-  }
+  /** A piece that is further ahead can wait for a scheduled exchange to find its source. */
+  private static final int COVERAGE_HORIZON_MS = 12_000;
 
   final PathTable paths;
   final WindowTiming timing = new WindowTiming();
@@ -175,6 +45,9 @@ final class LeaseTable implements SourceSelector {
   // The first piece, in the current poll, that needs a source and that no lease can serve.
   private int blockedPiece = -1;
   private boolean isBlockedPieceCritical;
+
+  /** In the current poll, a piece that is due soon was in no lease's range. */
+  private boolean hasUncoveredPiece;
 
   private int discardCount;
   private boolean isStartDirect = true;
@@ -200,10 +73,12 @@ final class LeaseTable implements SourceSelector {
       int titleId, int piece, Urgency urgency, long playbackTimeMs, long nowMs) {
     LeasedSource best = null;
     boolean isCovered = false;
+    boolean isInRange = false;
     long latestMs = Math.max(nowMs, playbackTimeMs + MAX_WINDOW_WAIT_MS + timing.getGuardMs());
     for (LeasedSource lease : leases) {
       if (lease.canServe(titleId, piece, nowMs)) {
         long startMs = lease.schedule.findStartMs(playbackTimeMs, timing, nowMs);
+        isInRange = true;
         isCovered |= startMs <= latestMs;
         // A piece that is not due can wait for the peer that replaces a server.
         boolean isUsable =
@@ -218,6 +93,7 @@ final class LeaseTable implements SourceSelector {
         }
       }
     }
+    hasUncoveredPiece |= !isInRange && playbackTimeMs < nowMs + COVERAGE_HORIZON_MS;
     if (best != null) {
       best.isBusy = true;
     } else if ((urgency == Urgency.DUE || urgency == Urgency.CRITICAL)
@@ -362,6 +238,12 @@ final class LeaseTable implements SourceSelector {
     retryMs = Long.MAX_VALUE;
     blockedPiece = -1;
     isBlockedPieceCritical = false;
+    hasUncoveredPiece = false;
+  }
+
+  /** Returns whether the viewer has a need or a report that its shard cannot foresee. */
+  boolean hasNews(int shardId) {
+    return hasUncoveredPiece || !getFailures(shardId).isEmpty();
   }
 
   /** Returns the first due piece that no lease could serve since the last clearing, or -1. */

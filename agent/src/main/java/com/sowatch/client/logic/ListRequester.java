@@ -51,6 +51,9 @@ final class ListRequester implements TrackerClient.Delegate {
   /** After a join delay, a viewer that gets no new descriptor in this time joins without it. */
   private static final int DESCRIPTOR_TIMEOUT_MS = 2_000;
 
+  /** An acknowledgement that is this late ends an outage. */
+  private static final int MIN_OUTAGE_MS = 10_000;
+
   private final PieceFetcher fetcher;
   private final LeaseTable leaseTable;
   private final ConnectivityReporter connectivity;
@@ -75,13 +78,16 @@ final class ListRequester implements TrackerClient.Delegate {
   private long joinNotBeforeMs = Long.MIN_VALUE;
   private long descriptorDueMs = Long.MAX_VALUE;
 
-  /** When the primary link last had an acknowledgement. */
-  private long acknowledgedMs = Long.MAX_VALUE;
+  /** When the primary link's next exchange was due, by its latest acknowledgement. */
+  private long exchangeDueMs = Long.MAX_VALUE;
 
   /**
    * Until then, the viewer is recovering from an outage and asks for a ranking in each exchange.
    */
   private long recoveryEndMs = Long.MIN_VALUE;
+
+  /** That of the latest exchange on the primary link, or 0 if it had no demand. */
+  private int demandedSlotCount;
 
   // What the latest list request was about, so that the same need is not asked for twice.
   private int requestedPiece = -1;
@@ -181,6 +187,11 @@ final class ListRequester implements TrackerClient.Delegate {
     if (leaseTable.takeDirectStart() && primary != null && nowMs >= getListNotBeforeMs()) {
       primary.requestExchange(nowMs);
     }
+    if (primary != null
+        && (leaseTable.hasNews(primary.getShardId())
+            || (demandedSlotCount != 0 && demandedSlotCount != fetcher.getSlotCount()))) {
+      primary.hastenHeartbeat();
+    }
     if (primary != null && leaseTable.getBlockedPiece() >= 0) {
       boolean isNewNeed =
           leaseTable.getBlockedPiece() != requestedPiece
@@ -239,6 +250,7 @@ final class ListRequester implements TrackerClient.Delegate {
       }
     }
     if (isPrimary) {
+      demandedSlotCount = demand == null ? 0 : demand.slotCount();
       isListRequestPending = purpose.isListRequest();
       if (isListRequestPending) {
         repeatCount = firstPiece == requestedPiece ? repeatCount + 1 : 0;
@@ -343,8 +355,8 @@ final class ListRequester implements TrackerClient.Delegate {
         link.requestExchange(nowMs);
       }
     }
-    if (reply.acknowledgement() != null && link == membership.getPrimary()) {
-      detectRecovery(reply, nowMs);
+    if (acknowledgement != null && link == membership.getPrimary()) {
+      detectRecovery(acknowledgement, reply.paceMs(), nowMs);
     }
     if (reply.acknowledgement() != null && membership.onAcknowledged(link, nowMs)) {
       onMoved();
@@ -355,11 +367,11 @@ final class ListRequester implements TrackerClient.Delegate {
    * After an outage every viewer is matched at once, before most peers are back, and only refreshes
    * improve that. They add no datagram, and their random end spreads the later ones.
    */
-  private void detectRecovery(Reply reply, long nowMs) {
-    if (reply.paceMs() == 0 && acknowledgedMs < nowMs - Timing.STAMP_VALIDITY_MS) {
+  private void detectRecovery(Acknowledgement acknowledgement, int paceMs, long nowMs) {
+    if (paceMs == 0 && exchangeDueMs < nowMs - MIN_OUTAGE_MS) {
       recoveryEndMs = nowMs + Timing.REFRESH_MS / 2 + random.nextInt(Timing.REFRESH_MS);
     }
-    acknowledgedMs = nowMs;
+    exchangeDueMs = nowMs + Math.max(paceMs, acknowledgement.intervalMs());
   }
 
   private void applyAnswer(

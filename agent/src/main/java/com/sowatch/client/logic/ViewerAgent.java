@@ -4,6 +4,7 @@ import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Hint;
 import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Reflection;
@@ -249,6 +250,8 @@ public final class ViewerAgent {
   public void onTrackerMessage(TrackerMessage message, long nowMs) {
     if (message instanceof Reply reply) {
       onReply(reply, nowMs);
+    } else if (message instanceof Hint hint) {
+      client.onHint(hint, nowMs);
     } else if (message instanceof Reflection reflection) {
       connectivity.onReflection(reflection, nowMs);
     } else if (message instanceof RendezvousNotice notice) {

@@ -42,7 +42,9 @@ class NewSourceTest {
     viewer.play(TITLE, 0);
     long leaseId = viewer.fetchPieces(3).get(2).getTicket().leaseId();
 
-    viewer.unreachableSourceIds.add(addSeeder());
+    // A hint brings the viewer to the seeder while that is still being added.
+    viewer.unreachableSourceIds.add(viewer.getPeerId() + 1);
+    assertThat(viewer.unreachableSourceIds).containsExactly(addSeeder());
 
     assertThat(viewer.fetchPieces(8))
         .allMatch(transfer -> transfer.getTicket().leaseId() == leaseId);

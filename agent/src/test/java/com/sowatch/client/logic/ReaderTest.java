@@ -139,7 +139,7 @@ class ReaderTest extends ClusterFixture {
     server.poll();
 
     viewer.fetchPieces(1);
-    cluster.runFor(10_000);
+    cluster.runFor(22_000);
     assertThat(viewer.latePieceCount).isEqualTo(2);
     assertThat(
             viewer.sentExchanges.stream()

@@ -68,8 +68,8 @@ class SlotSharingTest extends ClusterFixture {
             .setCosts((source, target) -> source == target ? 1 : 50)
             .build(2));
     TestViewer peer = cluster.addSeeder(TITLE, 1);
-    peer.stop();
     IntStream.range(0, 40).forEach(piece -> peer.inventory.removePiece(TITLE.id(), piece));
+    peer.stop();
     cluster.runFor(10_000);
     viewer.play(TITLE, 0);
     cluster.runFor(120_000);

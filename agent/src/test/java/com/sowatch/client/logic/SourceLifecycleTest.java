@@ -163,14 +163,14 @@ class SourceLifecycleTest extends ClusterFixture {
     TestViewer seeder = cluster.addSeeder(TITLE, 2);
     seeder.agent.setSlotRate(0); // Whole slots only.
     TestViewer other = cluster.addViewer(0);
-    cluster.runFor(5_000);
+    cluster.runFor(11_000);
     viewer.play(TITLE, 0);
     other.play(TITLE, 0);
     cluster.runFor(10_000);
 
     seeder.agent.setSlotCount(1, cluster.nowMs);
     seeder.poll();
-    cluster.runFor(15_000);
+    cluster.runFor(25_000);
 
     assertThat(List.of(viewer, other))
         .allMatch(node -> node.latePieceCount == 0)

@@ -25,6 +25,8 @@ import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Hint;
+import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Ticket;
@@ -157,6 +159,13 @@ final class TestCluster {
     public void sendReply(Sender recipient, Reply reply) {
       checker.onReplySent(reply, nowMs);
       sendDatagram(() -> ((TestNode) recipient).receiveReply(reply));
+    }
+
+    @Override
+    public void sendNotice(Sender recipient, Notice notice) {
+      if (notice instanceof Hint hint) {
+        sendDatagram(() -> ((TestViewer) recipient).receiveHint(hint));
+      }
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Hint;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.SourceFailure;
@@ -403,6 +404,13 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   @Override
   boolean containsPiece(int titleId, int piece) {
     return inventory.containsPiece(titleId, piece);
+  }
+
+  void receiveHint(Hint hint) {
+    if (!isCrashed) {
+      agent.onTrackerMessage(hint, cluster.nowMs);
+      poll();
+    }
   }
 
   @Override

@@ -11,6 +11,7 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Timing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -63,18 +64,19 @@ class TrackerFailureTest extends ClusterFixture {
 
   @Test
   void heartbeatsAskForRankingsAfterOutage() {
-    viewer.play(TITLE, 0);
-    viewer.fetchPieces(2);
+    TestViewer peer = cluster.addViewer(1);
+    peer.play(TITLE, 0);
+    peer.fetchPieces(2);
     cluster.shards.forEach(shard -> shard.isReachable = false);
     cluster.runFor(60_000);
     cluster.shards.forEach(shard -> shard.isReachable = true);
-    cluster.runUntil(() -> !viewer.acceptedTransfers.getLast().isDirect());
-    viewer.sentExchanges.clear();
+    cluster.runUntil(() -> !peer.acceptedTransfers.getLast().isDirect());
+    peer.sentExchanges.clear();
 
-    cluster.runFor(8_000);
+    cluster.runFor(10_500);
 
-    assertThat(viewer.sentExchanges).extracting(Exchange::purpose).contains(Purpose.REFRESH);
-    assertThat(viewer.sentExchanges).hasSizeLessThanOrEqualTo(3);
+    assertThat(peer.sentExchanges).extracting(Exchange::purpose).contains(Purpose.REFRESH);
+    assertThat(peer.sentExchanges).hasSizeLessThanOrEqualTo(3);
   }
 
   @Test
@@ -204,6 +206,7 @@ class TrackerFailureTest extends ClusterFixture {
   private void assertSettledOnShard(int rank) {
     viewer.sentExchanges.clear();
     assertAssignedSource(viewer.fetchPieces(5), seeder);
+    cluster.runFor(Timing.REFRESH_MS);
     assertThat(viewer.sentExchanges)
         .extracting(Exchange::shardId)
         .containsOnly(cluster.directory.findShard(TITLE.id(), rank));

@@ -136,6 +136,6 @@ final class Pacer {
     double viewerCapacity =
         Math.max(capacity / 2, MEMBER_LOAD * capacity - serverRate.getPerSecond());
     double excessLoad = Math.clamp(viewerDemand / viewerCapacity, 1.05, 4) - 1;
-    return Timing.PIECE_DEADLINE_MS + excessLoad * HeartbeatScheduler.VIEWER_INTERVAL_MS;
+    return Timing.PIECE_DEADLINE_MS + excessLoad * HeartbeatScheduler.POLLING_INTERVAL_MS;
   }
 }

@@ -34,6 +34,7 @@ public final class ServerIndex {
 
   private final SiteTitleMatrix titles = new SiteTitleMatrix();
   private int version = 1;
+  private int serverCount;
 
   public ServerIndex(Locator locator) {
     this.locator = locator;
@@ -42,6 +43,7 @@ public final class ServerIndex {
   public void addServer(Member server) {
     server.index.site = sitesByGroup.computeIfAbsent(locator.locateMember(server), this::addSite);
     server.index.site.servers.add(server);
+    serverCount++;
     addTitles(server);
   }
 
@@ -49,6 +51,7 @@ public final class ServerIndex {
     Site site = server.index.site;
     if (site != null) {
       site.servers.remove(server);
+      serverCount--;
       server.index.site = null;
       if (site.servers.isEmpty()) {
         removeSite(site);
@@ -68,7 +71,12 @@ public final class ServerIndex {
   public void relocateServers() {
     List<Member> servers = streamServers().toList();
     List.copyOf(sitesByGroup.values()).forEach(this::removeSite);
+    serverCount = 0;
     servers.forEach(this::addServer);
+  }
+
+  public int getServerCount() {
+    return serverCount;
   }
 
   /** Returns the servers that have offered slots in this term, live or not. */

@@ -1,5 +1,6 @@
 package com.sowatch.core.index;
 
+import com.sowatch.core.member.HeartbeatScheduler;
 import com.sowatch.core.member.Member;
 import java.util.Arrays;
 
@@ -17,7 +18,9 @@ final class Shortages {
   private static final int SAME_ISP_WEIGHT = 64;
 
   private static final int CAPACITY = 8;
-  private static final int DURATION_MS = 10_000;
+
+  /** Until the viewer has had its next exchange. */
+  private static final int DURATION_MS = HeartbeatScheduler.MAX_INTERVAL_MS + 1_000;
 
   private final long[] viewerIds = new long[CAPACITY];
   private final int[] pieces = new int[CAPACITY];

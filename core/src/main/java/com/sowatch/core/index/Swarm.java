@@ -1,5 +1,6 @@
 package com.sowatch.core.index;
 
+import com.sowatch.core.hint.UpgradeCandidates;
 import com.sowatch.core.member.HeartbeatScheduler;
 import com.sowatch.core.member.Member;
 import com.sowatch.protocol.AddressFamily;
@@ -42,6 +43,7 @@ public final class Swarm {
   private long @Nullable [] sampleKeys;
   @Nullable Shortages shortages;
   public @Nullable RelayCandidates relayCandidates;
+  public @Nullable UpgradeCandidates upgradeCandidates;
 
   private final LockstepDetector lockstep = new LockstepDetector();
 
@@ -85,7 +87,7 @@ public final class Swarm {
 
   /** {@code elapsedMs} is the time since the viewer's previous exchange. */
   public void recordExchange(long localityKey, boolean isJoin, long elapsedMs, long nowMs) {
-    viewingMs += Math.clamp(elapsedMs, EXCHANGE_PERIOD_MS, HeartbeatScheduler.IDLE_INTERVAL_MS);
+    viewingMs += Math.clamp(elapsedMs, EXCHANGE_PERIOD_MS, HeartbeatScheduler.MAX_INTERVAL_MS);
     lastDemandMs = nowMs;
 
     joinCount += isJoin ? 1 : 0;

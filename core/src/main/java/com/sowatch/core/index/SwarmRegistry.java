@@ -31,6 +31,7 @@ public final class SwarmRegistry {
   private ShardPolicy policy = ShardPolicy.DEFAULT;
   private ServerOnlyIsps serverOnlyIsps = new ServerOnlyIsps(policy.serverOnlyIsps());
   private long loadWindowStartMs;
+  private List<Member> indexedPeers = new ArrayList<>();
 
   public SwarmRegistry(Locator locator, long nowMs) {
     this.locator = locator;
@@ -114,7 +115,20 @@ public final class SwarmRegistry {
                 .addRange(source, PieceRanges.getStart(range), PieceRanges.getEnd(range));
       }
       source.index.indexEntries = entries;
+      if (!isBusy || source.isClaimable(nowMs)) {
+        indexedPeers.add(source);
+      }
     }
+  }
+
+  /** Returns the peers that have become free or claimable since the previous call. */
+  public List<Member> takeIndexedPeers() {
+    if (indexedPeers.isEmpty()) {
+      return List.of();
+    }
+    List<Member> taken = indexedPeers;
+    indexedPeers = new ArrayList<>();
+    return taken;
   }
 
   private void updateFreeWindow(Member peer, int window, long nowMs) {

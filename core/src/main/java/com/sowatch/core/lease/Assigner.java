@@ -241,6 +241,16 @@ public final class Assigner {
     return new SourceList(mapVersion, demand.titleId(), demand.firstPiece(), assignments);
   }
 
+  /** Returns whether a heartbeat would now get a better peer, or else tries to claim one. */
+  public boolean seekUpgrade(Member viewer, long nowMs) {
+    for (Lease lease : viewer.account.leases) {
+      if (lease.isForPlayback() && lease.source.isListable(nowMs) && seekUpgrade(lease, nowMs)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether a far better peer is free for a costly lease, or else tries to claim one. */
   private boolean seekUpgrade(Lease lease, long nowMs) {
     float score = ranker.scoreSource(lease.source);
@@ -250,7 +260,7 @@ public final class Assigner {
     if (ranker.findPeer(score - UPGRADE_MARGIN) != null) {
       return true;
     }
-    ranker.recordShortage(false);
+    ranker.recordShortage(lease.source.isServer);
     claims.placeClaim(lease.viewer, score, nowMs);
     return false;
   }

@@ -1,5 +1,6 @@
 package com.sowatch.core.lease;
 
+import com.sowatch.core.hint.HintQueue;
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.ranking.Ranker;
@@ -10,7 +11,7 @@ import com.sowatch.core.ranking.Ranker;
  * <p>Greedy matching goes wrong when one viewer's only good source was given to another, for which
  * a second source is nearly as good. As in an auction, each lease has a price: what its viewer
  * would lose by moving. A viewer that gains more than that places a claim. Nothing is revoked: the
- * occupant moves at its next heartbeat if it still can, and the slot is then kept for the claimant.
+ * occupant gets a hint and moves if it still can, and the slot is then kept for the claimant.
  *
  * <p>Claims are advice, so they are not logged.
  */
@@ -32,8 +33,10 @@ public final class ClaimBroker {
 
   private final Ranker ranker;
   private final SwarmRegistry swarms;
+  private final HintQueue hints;
 
-  public ClaimBroker(Ranker ranker, SwarmRegistry swarms) {
+  public ClaimBroker(Ranker ranker, SwarmRegistry swarms, HintQueue hints) {
+    this.hints = hints;
     this.ranker = ranker;
     this.swarms = swarms;
   }
@@ -118,6 +121,7 @@ public final class ClaimBroker {
       peer.claims.claim =
           new Claim(viewer, peer.claims.claimableLease, bid, nowMs + CLAIM_DURATION_MS);
       viewer.claims.ownClaim = peer.claims.claim;
+      hints.addHint(peer.claims.claimableLease.viewer, nowMs);
       swarms.updateIndexes(peer, nowMs);
     }
   }

@@ -88,6 +88,15 @@ public final class Lease {
     return viewerIncarnation == viewer.session.incarnation;
   }
 
+  /** Returns whether the latest list named it for the viewer's next pieces, and not briefly. */
+  public boolean isForPlayback() {
+    return role == Role.PLAYBACK && !isRetired && !isOnRelay() && isOfCurrentIncarnation();
+  }
+
+  public boolean isBridge() {
+    return role == Role.BRIDGE && !isRetired;
+  }
+
   /** Returns whether the viewer's latest exchange was granted it. */
   public boolean isFromLatestExchange() {
     return grantedSequence == viewer.session.lastSequence;

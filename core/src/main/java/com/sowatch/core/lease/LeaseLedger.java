@@ -1,5 +1,6 @@
 package com.sowatch.core.lease;
 
+import com.sowatch.core.hint.HintQueue;
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.member.ExpiryWheel;
 import com.sowatch.core.member.LoggedMembers;
@@ -43,6 +44,7 @@ public final class LeaseLedger {
 
   private final RecordWriter writer;
   private final SwarmRegistry swarms;
+  private final HintQueue hints;
   private final ExpiryWheel<Lease> expiries;
   private final MemberRegistry members;
   private final RetentionEpoch epoch;
@@ -59,10 +61,12 @@ public final class LeaseLedger {
       RecordWriter writer,
       MemberRegistry members,
       SwarmRegistry swarms,
+      HintQueue hints,
       long term,
       long nowMs) {
     this.writer = writer;
     this.swarms = swarms;
+    this.hints = hints;
     expiries = new ExpiryWheel<>(nowMs);
     // A source tells its leases apart by id, so ids are unique across shards and recent terms.
     idPrefix = ((long) shardId << 51) | ((term & 0xffff) << 35);
@@ -358,6 +362,10 @@ public final class LeaseLedger {
   private void releaseLease(Lease lease, long nowMs) {
     detachLease(lease);
     lease.isReleased = true;
+    ClaimBroker.Claim claim = lease.source.claims.claim;
+    if (claim != null && claim.lease() == lease && claim.isActive(nowMs)) {
+      hints.addHint(claim.claimant(), nowMs);
+    }
     if (lease.source.claims.claimableLease == lease) {
       lease.source.claims.claimableLease = null;
     }

@@ -2,6 +2,7 @@ package com.sowatch.core.member;
 
 import com.sowatch.core.Sender;
 import com.sowatch.core.ServerContact;
+import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Timing;
@@ -11,8 +12,17 @@ public final class ContactMonitor {
   private static final int MAX_ACTIVE_SILENCE_MS = 5_000;
   private static final int MIN_SILENCE_MS = 10_000;
 
-  /** Longer than any interval of a viewer. */
+  /** Longer than any interval of a polling viewer. */
   private static final int WINDOW_MS = 15_000;
+
+  /** With a longer interval, a sender is sparse: many such may well be silent at the same time. */
+  private static final int MAX_POLLING_INTERVAL_MS = 6_000;
+
+  /** A sparse sender stays counted for up to twice this long after its exchange. */
+  private static final int RECENT_MS = 1_000;
+
+  /** The polling senders whose datagrams one sparse exchange a second equals. */
+  private static final int SPARSE_WEIGHT = 4;
 
   private final long termStartMs;
   private long lastExchangeMs = Member.NEVER;
@@ -28,9 +38,18 @@ public final class ContactMonitor {
   private int senderCount;
   private int previousSenderCount;
 
+  private final DueExchanges sparseSenders;
+
+  // The exchanges of sparse senders in the current period of RECENT_MS, and in the previous one.
+  private long recentStartMs;
+  private int recentCount;
+  private int previousRecentCount;
+
   /** {@code inheritedSenderCount} estimates the senders before the term. */
   public ContactMonitor(int inheritedSenderCount, long termStartMs) {
     this.termStartMs = termStartMs;
+    sparseSenders = new DueExchanges(termStartMs);
+    recentStartMs = termStartMs;
     windowStartMs = termStartMs;
     previousWindowStartMs = termStartMs;
     this.inheritedSenderCount = inheritedSenderCount;
@@ -40,9 +59,14 @@ public final class ContactMonitor {
     hasServer |= member.isServer;
   }
 
-  /** {@code echoMs} is the result of {@link SessionGuard#findEchoMs}. */
+  /**
+   * Records an exchange that was applied.
+   *
+   * @param echoMs the result of {@link SessionGuard#findEchoMs}
+   * @param intervalMs the time until the member's next exchange
+   */
   public void recordExchange(
-      Member member, Sender sender, Exchange exchange, long echoMs, long nowMs) {
+      Member member, Sender sender, Exchange exchange, long echoMs, int intervalMs, long nowMs) {
     if (!sender.usesDatagrams()) {
       // A sender that has turned to HTTPS stays counted for a window: this leader may be the cause.
       httpsExchangeCount++;
@@ -55,7 +79,14 @@ public final class ContactMonitor {
       previousSenderCount--;
     }
     member.session.contactWindowMs = Member.NEVER;
-    if (sender.getRole() == Role.SERVER || isHeartbeatExpected(exchange)) {
+    sparseSenders.removeMember(member.session.dueSecond);
+    member.session.dueSecond = Member.NEVER;
+    if (intervalMs > MAX_POLLING_INTERVAL_MS && exchange.hasCapability(Capabilities.HINTS)) {
+      if (isHeartbeatExpected(exchange)) {
+        member.session.dueSecond = sparseSenders.addMember(nowMs + intervalMs, nowMs);
+        recentCount++;
+      }
+    } else if (sender.getRole() == Role.SERVER || isHeartbeatExpected(exchange)) {
       member.session.contactWindowMs = windowStartMs;
       senderCount++;
     }
@@ -73,10 +104,18 @@ public final class ContactMonitor {
             || (exchange.offer() != null && exchange.offer().budget() > 0));
   }
 
-  /** Returns the members that have lately sent datagrams, and are neither dormant nor gone. */
+  /** Returns the members that wait for hints instead of polling, and are not dormant or gone. */
+  public int countSparseSenders(long nowMs) {
+    return sparseSenders.countMembers(nowMs);
+  }
+
+  /** See {@link com.sowatch.core.ShardContact#senderCount}. */
   public int getSenderCount(long nowMs) {
     advanceWindow(nowMs);
-    return Math.max(senderCount + previousSenderCount, estimateInheritedSenders(nowMs));
+    int dueCount = sparseSenders.countOverdueMembers(nowMs) + recentCount + previousRecentCount;
+    int sparseCount = Math.min(countSparseSenders(nowMs) / 2, SPARSE_WEIGHT * dueCount);
+    return Math.max(
+        senderCount + previousSenderCount + sparseCount, estimateInheritedSenders(nowMs));
   }
 
   /** Returns a lower bound. The table does not say which members use HTTPS, but their rate does. */
@@ -88,6 +127,11 @@ public final class ContactMonitor {
   }
 
   private void advanceWindow(long nowMs) {
+    if (nowMs >= recentStartMs + RECENT_MS) {
+      previousRecentCount = nowMs < recentStartMs + 2 * RECENT_MS ? recentCount : 0;
+      recentCount = 0;
+      recentStartMs = nowMs;
+    }
     if (nowMs >= windowStartMs + WINDOW_MS) {
       previousSenderCount = senderCount;
       senderCount = 0;

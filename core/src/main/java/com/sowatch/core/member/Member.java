@@ -1,6 +1,7 @@
 package com.sowatch.core.member;
 
 import com.sowatch.core.Sender;
+import com.sowatch.core.hint.HintState;
 import com.sowatch.core.index.IndexState;
 import com.sowatch.core.index.Location;
 import com.sowatch.core.lease.ClaimState;
@@ -37,6 +38,7 @@ public final class Member {
   public final ClaimState claims = new ClaimState();
   public final CacheState cache = new CacheState();
   public final Playback playback = new Playback();
+  public final HintState hint = new HintState();
   public boolean isServer;
 
   /** That of the address that the member sends from. */

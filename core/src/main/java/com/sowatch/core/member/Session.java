@@ -20,6 +20,9 @@ public final class Session {
   /** The start of the window in which the {@link ContactMonitor} counts the member. */
   long contactWindowMs = Member.NEVER;
 
+  /** The second in which its {@link DueExchanges} counts the member. */
+  long dueSecond = Member.NEVER;
+
   long rateLimitMs = Member.NEVER;
   long rangeLimitMs = Member.NEVER;
   public @Nullable Sender sender;

@@ -20,6 +20,9 @@ public final class Supply {
   /** When the source will have missed a heartbeat and its repetition. */
   public long overdueMs = Member.NEVER;
 
+  /** Until then, a viewer is so close behind that it needs each new piece reported. */
+  public long followedUntilMs = Member.NEVER;
+
   public int port;
 
   /** A dual-stack server's endpoint in the family that it does not send from. */

@@ -123,6 +123,12 @@ public final class ListService {
         assigner.issueList(viewer, demand, selected, mapVersion, nowMs), List.of(), null);
   }
 
+  /** Repeats a heartbeat's search for {@code demand}. See {@link Assigner#seekUpgrade}. */
+  public boolean seekUpgrade(Member viewer, Demand demand, Swarm swarm, long nowMs) {
+    ranker.beginRequest(viewer, demand, swarm, nowMs);
+    return assigner.seekUpgrade(viewer, nowMs);
+  }
+
   private boolean hasUnheardSource(Member viewer, long nowMs) {
     for (Lease lease : viewer.account.leases) {
       if (lease.isOfCurrentIncarnation()

@@ -53,6 +53,10 @@ public final class PathState {
   long sourceNoticeMs = Member.NEVER;
   long viewerNoticeMs = Member.NEVER;
 
+  public boolean isOriginAddressProved() {
+    return isOriginAddressProved;
+  }
+
   public @Nullable KeyFingerprint getKeyFingerprint() {
     return keyFingerprint;
   }

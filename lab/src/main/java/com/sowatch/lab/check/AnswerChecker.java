@@ -104,11 +104,11 @@ final class AnswerChecker {
     link.isOffering = exchange.offer() != null;
     link.unacknowledgedMs = 0;
     link.intervalMs = Math.max(reply.paceMs(), acknowledgement.intervalMs());
-    link.returnDelayMs = acknowledgement.returnDelayMs();
-    link.returnCount = link.returnDelayMs == 0 ? 0 : Timing.RETURN_TIME_COUNT;
+    link.returnDelayMs = acknowledgement.getSecondReturnDelayMs();
+    link.returnCount = acknowledgement.returnDelayMs() == 0 ? 0 : Timing.RETURN_TIME_COUNT;
     link.returnMs =
         Math.max(nowMs + reply.paceMs(), link.firstSentMs + acknowledgement.intervalMs())
-            + link.returnDelayMs;
+            + acknowledgement.returnDelayMs();
   }
 
   /** A client that leaves after a short wait, as with a leave notice, has needed nothing. */

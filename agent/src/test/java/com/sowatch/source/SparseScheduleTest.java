@@ -1,0 +1,81 @@
+package com.sowatch.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Hint;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A link that has a long interval, because its shard sends hints. */
+class SparseScheduleTest extends TrackerClientFixture {
+  @BeforeEach
+  void registerSparseLink() {
+    intervalMs = 10_000;
+    returnDelayMs = 3_200;
+    registerLink();
+  }
+
+  @Test
+  void hintForTheLatestExchangeIsAnsweredOnce() {
+    Exchange latest = getLastExchange();
+    var hint = new Hint(0, latest.incarnation(), latest.sequence());
+    sent.clear();
+
+    deliverHint(new Hint(0, latest.incarnation() + 1, latest.sequence()));
+    deliverHint(new Hint(0, latest.incarnation(), latest.sequence() - 1));
+    deliverHint(new Hint(1, latest.incarnation(), latest.sequence()));
+    assertThat(sent).isEmpty();
+
+    deliverHint(hint);
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+    deliverHint(hint);
+    assertThat(sent).hasSize(1);
+  }
+
+  @Test
+  void completedPieceDoesNotAdvanceTheHeartbeat() {
+    sent.clear();
+    runFor(intervalMs - 1_000);
+
+    link.advanceHeartbeat(nowMs);
+    runFor(999);
+
+    assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void lostHeartbeatReachesTheLeaderThroughItsSuccessorWithinASecond() {
+    sent.clear();
+    runFor(intervalMs + 300);
+
+    var notLeader = new Refusal(RefusalReason.NOT_LEADER, 150);
+    deliverReply(Reply.refuse(getLastExchange(), notLeader, DIRECTORY.getRoute(0)));
+
+    assertThat(listTargetIndexes()).containsExactly(0, 1, 0);
+  }
+
+  @Test
+  void outageGetsThreeDatagramsWithinTheStampAndThenTheNormalRate() {
+    sent.clear();
+
+    runFor(intervalMs + returnDelayMs);
+    assertThat(listTargetIndexes()).containsExactly(0, 1, 0);
+    runFor(7_499);
+    assertThat(sent).hasSize(3);
+    runFor(1);
+    assertThat(sent).hasSize(4);
+
+    sent.clear();
+    runFor(50L * intervalMs);
+    assertThat(sent).hasSizeBetween(45, 55);
+  }
+
+  private void deliverHint(Hint hint) {
+    client.onHint(hint, nowMs);
+    runFor(0);
+  }
+}
