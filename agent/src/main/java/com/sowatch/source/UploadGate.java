@@ -71,6 +71,11 @@ public final class UploadGate {
     return Verdict.ADMITTED;
   }
 
+  /** Returns whether {@code ticket} is for this process, has not expired, and could get a slot. */
+  public boolean isCurrent(Ticket ticket, long nowMs) {
+    return ticket.sourceIncarnation() == incarnation && nowMs < ticket.expiryMs() && slotCount > 0;
+  }
+
   /** Admits a request on a server's direct path. */
   public Verdict admitDirect(Upload upload, long nowMs) {
     if (slots.size() >= slotCount) {

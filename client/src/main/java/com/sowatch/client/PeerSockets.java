@@ -48,6 +48,12 @@ record PeerSockets(EventLoop eventLoop, UdpSocket udp, @Nullable TcpListener tcp
     return udp.getLocalAddress().getPort();
   }
 
+  /** Returns the address that the sockets are bound to, or null for any. */
+  @Nullable InetAddress findLocalAddress() {
+    InetAddress address = udp.getLocalAddress().getAddress();
+    return address.isAnyLocalAddress() ? null : address;
+  }
+
   void sendPunch(Endpoint target, long leaseId, boolean isHopLimited) {
     ByteBuffer punch = Punches.encodePunch(leaseId);
     if (isHopLimited) {

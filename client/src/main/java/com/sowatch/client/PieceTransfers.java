@@ -161,7 +161,8 @@ final class PieceTransfers {
             source.isServer(),
             transfer.isDirect(),
             getDownload(transfer).getReceivedBytes(),
-            outcome));
+            outcome,
+            source.getRelay() != null));
     return true;
   }
 }

@@ -5,10 +5,13 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Ticket;
 import com.sowatch.source.http.PieceServer;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.net.TcpListener;
 import com.sowatch.source.quic.QuicLibrary;
+import com.sowatch.source.relay.RelayDialer;
+import com.sowatch.source.relay.RelayServer;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.tls.SourceIdentity;
 import io.netty.channel.EventLoop;
@@ -36,10 +39,11 @@ final class Uploader {
   private final PieceServer server;
   private final UploadAdmission admission;
   private final int maxSlotCount;
-  private final boolean acceptsConnections;
+  private final ViewerInterceptor interceptor;
   private final IntConsumer offerListener;
   private final UplinkMonitor uplink;
   private @Nullable Heartbeat heartbeat;
+  private @Nullable RelayDialer relayDialer;
   private long highestSequence;
   private boolean isYielding;
   private boolean isStarted;
@@ -53,9 +57,9 @@ final class Uploader {
       PieceServer server,
       UploadAdmission admission,
       int maxSlotCount,
-      boolean acceptsConnections,
+      ViewerInterceptor interceptor,
       IntConsumer offerListener) {
-    this.acceptsConnections = acceptsConnections;
+    this.interceptor = interceptor;
     this.network = network;
     this.server = server;
     this.admission = admission;
@@ -97,13 +101,19 @@ final class Uploader {
                 quic -> {
                   SourceIdentity identity = network.identity().join();
                   SslContext tcpContext = identity.createServerContext();
-                  if (quic.isPresent() && acceptsConnections) {
+                  if (quic.isPresent() && interceptor.acceptsConnections()) {
                     QuicSslContext quicContext = QuicLibrary.createServerContext(identity);
                     eventLoop.execute(() -> server.serveQuic(quic.get(), quicContext));
                   }
                   eventLoop.execute(() -> {
-                    if (acceptsConnections) {
-                      server.serveTcp(listener, tcpContext);
+                    if (interceptor.acceptsConnections()) {
+                      new RelayServer(server, admission, interceptor)
+                          .serveTcp(listener, tcpContext);
+                      relayDialer =
+                          new RelayDialer(
+                              eventLoop,
+                              network.sockets().findLocalAddress(),
+                              connection -> server.serveRelayed(connection, tcpContext));
                     }
                     isServing = true;
                     updateOffer();
@@ -116,6 +126,12 @@ final class Uploader {
               }
               return null;
             });
+  }
+
+  void dialRelay(Endpoint relay, Ticket ticket) {
+    if (relayDialer != null) {
+      relayDialer.dialRelay(relay, ticket);
+    }
   }
 
   /** Turning uploads off also aborts those that are running. */

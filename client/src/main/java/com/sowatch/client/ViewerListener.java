@@ -20,6 +20,8 @@ public interface ViewerListener {
    * One request for a piece, or for the rest of one.
    *
    * @param isDirect whether a server was asked without an assignment
+   * @param isRelayed whether the peer was reached through a relay, which is at {@code
+   *     sourceEndpoint}
    * @param byteCount the bytes received, whether or not they were used
    */
   record TransferReport(
@@ -30,7 +32,8 @@ public interface ViewerListener {
       boolean isServer,
       boolean isDirect,
       int byteCount,
-      Outcome outcome) {}
+      Outcome outcome,
+      boolean isRelayed) {}
 
   default void onTransferEnded(TransferReport transfer) {}
 

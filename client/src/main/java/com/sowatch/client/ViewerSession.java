@@ -1,6 +1,5 @@
 package com.sowatch.client;
 
-import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.logic.ViewerAgent;
@@ -53,7 +52,11 @@ import org.slf4j.LoggerFactory;
  * its package-private methods are for all other threads.
  */
 final class ViewerSession
-    implements DownloadEnvironment, PieceTransfers.Receiver, PieceStore, ReplyListener {
+    implements DownloadEnvironment,
+        PeerPathEnvironment,
+        PieceTransfers.Receiver,
+        PieceStore,
+        ReplyListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewerSession.class);
 
   private record Playing(OpenTitle title, ReadScheduler reads) {}
@@ -143,12 +146,7 @@ final class ViewerSession
     server = new PieceServer(options.slotCount, this, admission, diskExecutor, options.interceptor);
     uploader =
         new Uploader(
-            network,
-            server,
-            admission,
-            options.slotCount,
-            options.interceptor.acceptsConnections(),
-            this::offerSlots);
+            network, server, admission, options.slotCount, options.interceptor, this::offerSlots);
     this.network = network;
     copyGrants = new CopyGrants(options.selectAccount(), manifests::loadManifest, eventLoop);
     transport =
@@ -183,6 +181,8 @@ final class ViewerSession
             new ViewerAgent(settings, start, descriptor.trackers(), inventory, this, random, nowMs);
         agent.setLoadPercent(loadPercent);
         agent.setKeyFingerprint(fingerprint);
+        agent.enableRelayedPaths();
+        agent.enableRelaying();
         agent.setSlotRate(
             Math.max(
                 settings.slotBitsPerSecond(),
@@ -388,31 +388,8 @@ final class ViewerSession
   }
 
   @Override
-  public void sendPunch(Endpoint target, long leaseId, boolean isHopLimited) {
-    sockets.sendPunch(target, leaseId, isHopLimited);
-  }
-
-  @Override
-  public void sendLocalQuery(long sourceId, long nonce) {
-    discovery.sendQuery(sourceId, nonce);
-  }
-
-  @Override
-  public void answerLocalQueries(@Nullable Endpoint localEndpoint) {
-    discovery.setLocalEndpoint(localEndpoint);
-  }
-
-  @Override
-  public boolean openPath(Path path) {
-    options.interceptor.onPathDialed(path);
-    paths.openPath(path);
-    return false;
-  }
-
-  @Override
-  public void closePath(Path path) {
-    options.interceptor.onPathClosed(path);
-    paths.closePath(path);
+  public PathParts getPathParts() {
+    return new PathParts(sockets, discovery, paths, uploader, options.interceptor);
   }
 
   @Override

@@ -13,10 +13,16 @@ final class RelayCapacity {
   /** Playback needs room to catch up. */
   private static final double PLAYBACK_FACTOR = 2;
 
+  /** A shorter transfer mostly measures round trips. */
+  private static final int MIN_SAMPLE_BYTES = 500_000;
+
   private double peakBytesPerMs;
   private double playbackBytesPerMs;
   private double slotBytesPerMs;
   private boolean isEnabled;
+
+  /** Only a server is fast enough to show that the downlink has no room for one transfer. */
+  private boolean isMeasured;
 
   void enable() {
     isEnabled = true;
@@ -30,6 +36,8 @@ final class RelayCapacity {
   void recordTransfer(Transfer transfer, boolean isLinkSlow, long nowMs) {
     double bytesPerMs = (double) transfer.getLength() / Math.max(1, nowMs - transfer.startedMs);
     peakBytesPerMs = isLinkSlow ? 0 : Math.max(peakBytesPerMs, bytesPerMs);
+    isMeasured |=
+        isLinkSlow || (transfer.getSource().isServer() && transfer.getLength() >= MIN_SAMPLE_BYTES);
     Title title = transfer.getTitle();
     playbackBytesPerMs = (double) title.pieceBytes() / title.pieceDurationMs();
   }
@@ -38,7 +46,9 @@ final class RelayCapacity {
     double spareBytesPerMs = peakBytesPerMs - PLAYBACK_FACTOR * playbackBytesPerMs;
     return isEnabled
         ? Numbers.clamp(
-            (long) (spareBytesPerMs / slotBytesPerMs), 0, Connectivity.MAX_RELAY_SLOT_COUNT)
+            (long) (spareBytesPerMs / slotBytesPerMs),
+            isMeasured ? 0 : 1,
+            Connectivity.MAX_RELAY_SLOT_COUNT)
         : 0;
   }
 }

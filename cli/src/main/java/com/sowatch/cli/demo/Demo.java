@@ -103,7 +103,8 @@ final class Demo {
             MapClient.ChangeOptions.NONE);
     List<InetAddress> serverAddresses =
         DemoLocation.SERVER_LOCATIONS.stream().map(location -> location.getAddress(1)).toList();
-    LocalDelivery delivery = LocalDelivery.start(cluster, serverAddresses, VIEWER_COUNT);
+    LocalDelivery delivery =
+        LocalDelivery.start(cluster, serverAddresses, VIEWER_COUNT + RelayDemo.VIEWER_COUNT);
     Path file = Files.write(directory.resolve(TITLE_NAME), content);
     Title title =
         Publisher.publishFile(
@@ -125,10 +126,19 @@ final class Demo {
         admin);
     AccountClient victimAccount =
         CorruptPeer.createVictimAccount(account, cluster.getKeyRing().deriveAccessKeys());
+    RelayDemo relayDemo =
+        homes == null ? null : new RelayDemo(directory, resources, homes, account, threads);
+    if (relayDemo != null) {
+      relayDemo.startPeers(admin, delivery.getContentDirectory());
+    }
+    OpenTitle relayedTitle = null;
     List<OpenTitle> openTitles = new ArrayList<>();
     for (int index = 0; index < VIEWER_COUNT; index++) {
       if (index == VIEWER_COUNT * 2 / 3) {
         killLeader(cluster);
+      }
+      if (index == 2 && relayDemo != null) {
+        relayedTitle = relayDemo.startViewer(recorder.addRelayedViewer());
       }
       openTitles.add(startViewer(index == 0 ? victimAccount : account, threads, index));
       long nextJoinMs = MonotonicClock.readMs() + (index == 0 ? LEAD_MS : JOIN_INTERVAL_MS);
@@ -136,6 +146,9 @@ final class Demo {
     }
     showProgressUntil(report -> report.pieceCount() == VIEWER_COUNT * title.getPieceCount());
     progress.accept("Comparing each viewer's copy with the published file; stopping");
+    if (relayDemo != null && relayedTitle != null) {
+      relayDemo.checkCopy(relayedTitle);
+    }
     int intactCount = 0;
     for (OpenTitle openTitle : openTitles) {
       try (InputStream copy = Channels.newInputStream(openTitle.openChannel())) {

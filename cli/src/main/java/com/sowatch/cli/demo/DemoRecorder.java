@@ -22,6 +22,7 @@ final class DemoRecorder {
   private int viewerCount;
   private int natViewerCount;
   private long natPeerBytes;
+  private int relayedPieceCount;
   private int latePieceCount;
 
   DemoRecorder(Consumer<String> progress) {
@@ -44,6 +45,23 @@ final class DemoRecorder {
     };
   }
 
+  /** Only the relayed and the late pieces of this viewer count. */
+  ViewerListener addRelayedViewer() {
+    return new ViewerListener() {
+      @Override
+      public void onTransferEnded(TransferReport transfer) {
+        recordRelayedPiece(transfer);
+      }
+
+      @Override
+      public void onPieceAccepted(int titleId, int piece, boolean isLate) {
+        synchronized (DemoRecorder.this) {
+          latePieceCount += isLate ? 1 : 0;
+        }
+      }
+    };
+  }
+
   synchronized DemoReport buildReport(int intactViewerCount) {
     Map<String, Map<Origin, Long>> bytes = new TreeMap<>(bytesByIsp);
     bytes.replaceAll((_, bytesByOrigin) -> new EnumMap<>(bytesByOrigin));
@@ -52,11 +70,23 @@ final class DemoRecorder {
         viewerCount,
         natViewerCount,
         natPeerBytes,
+        relayedPieceCount,
         intactViewerCount,
         acceptedPieces.size(),
         latePieceCount,
         rejectedPieces.size(),
         (int) rejectedPieces.stream().filter(acceptedPieces::contains).count());
+  }
+
+  private synchronized void recordRelayedPiece(ViewerListener.TransferReport transfer) {
+    if (transfer.isRelayed()
+        && transfer.outcome() == ViewerListener.Outcome.VERIFIED
+        && relayedPieceCount++ == 0) {
+      progress.accept(
+          "The peer at "
+              + transfer.sourceEndpoint()
+              + " relayed a piece between two NATs that cannot connect");
+    }
   }
 
   private synchronized void recordPiece(ViewerPiece piece, boolean isLate) {
@@ -71,6 +101,7 @@ final class DemoRecorder {
     bytesByIsp
         .computeIfAbsent(viewer.getIspName(), _ -> new EnumMap<>(Origin.class))
         .merge(origin, (long) transfer.byteCount(), Long::sum);
+    recordRelayedPiece(transfer);
     natPeerBytes += DemoLocation.isRouter(transfer.sourceEndpoint()) ? transfer.byteCount() : 0;
     if (origin == Origin.REJECTED) {
       rejectedPieces.add(new ViewerPiece(viewerIndex, transfer.piece()));

@@ -20,6 +20,7 @@ record DemoReport(
     int viewerCount,
     int natViewerCount,
     long natPeerBytes,
+    int relayedPieceCount,
     int intactViewerCount,
     int pieceCount,
     int latePieceCount,
@@ -59,6 +60,9 @@ record DemoReport(
     if (natViewerCount > 0 && natPeerBytes == 0) {
       failures.add("no peer behind NAT supplied a byte");
     }
+    if (natViewerCount > 0 && relayedPieceCount == 0) {
+      failures.add("no piece passed through a relay");
+    }
     if (rejectedPieceCount == 0 || refetchedPieceCount != rejectedPieceCount) {
       failures.add("no corrupt piece was rejected, or one was not fetched again");
     }
@@ -84,6 +88,7 @@ record DemoReport(
 
         Bytes from peers:  %d%%
         Behind NAT:        %d of %d viewers, which supplied %s MB
+        Relayed pieces:    %d
         Late pieces:       %d of %d
         Corrupt pieces:    %d rejected, %d fetched again
         Exact copies:      %d of %d viewers
@@ -93,6 +98,7 @@ record DemoReport(
                 natViewerCount,
                 viewerCount,
                 formatMegabytes(natPeerBytes).strip(),
+                relayedPieceCount,
                 latePieceCount,
                 pieceCount,
                 rejectedPieceCount,

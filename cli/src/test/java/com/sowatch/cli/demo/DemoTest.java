@@ -27,6 +27,8 @@ class DemoTest {
             HomeNetworks.findUnshareCommand() == null
                 ? "No viewer is behind NAT"
                 : "9 of 12 viewers, which supplied");
+    assertThat(result.getAllOutput().contains("relayed a piece"))
+        .isEqualTo(HomeNetworks.findUnshareCommand() != null);
     assertThat(
             ProcessHandle.current()
                 .children()
@@ -54,7 +56,16 @@ class DemoTest {
     var bytes = Map.of("isp-a", Map.of(Origin.SAME_ISP_PEER, peerBytes, Origin.SERVER, 50L));
     var report =
         new DemoReport(
-            bytes, 2, 1, natPeerBytes, intactCount, 10, lateCount, rejectedCount, refetchedCount);
+            bytes,
+            2,
+            1,
+            natPeerBytes,
+            1,
+            intactCount,
+            10,
+            lateCount,
+            rejectedCount,
+            refetchedCount);
 
     assertThat(report.listFailures()).singleElement().asString().contains(expectedText);
   }

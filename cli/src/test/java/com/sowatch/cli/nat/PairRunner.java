@@ -35,6 +35,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import org.awaitility.core.ConditionTimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,9 @@ final class PairRunner {
       long peerPieceCount,
       long peerPieceCountAfterChange,
       long serverPieceCount,
-      long rejectedCount) {}
+      long rejectedCount,
+      long relayedPieceCount,
+      long latePieceCount) {}
 
   /** A host's local address, and its router unless it is open. */
   private record Home(InetAddress address, @Nullable HomeRouter router) {}
@@ -110,7 +113,8 @@ final class PairRunner {
             transfers.add(transfer);
           }
         };
-    try (Viewer source = createBuilder(sourceHome, "source-" + index).start();
+    try (var relays = new CloseStack();
+        Viewer source = createBuilder(sourceHome, "source-" + index).start();
         Viewer viewer =
             createBuilder(viewerHome, "viewer-" + index).setListener(listener).start()) {
       source.openTitle(getTitleName(index));
@@ -119,14 +123,25 @@ final class PairRunner {
             .atMost(TIMEOUT)
             .until(() -> isRanked(source, pair.getSourceClass(), index));
       }
+      IoThreads relayThreads =
+          pair.variant().hasRelay() ? relays.push(new IoThreads(1, 1)) : threads;
+      Viewer relay =
+          pair.variant().hasRelay() ? relays.push(startRelay(index, 4, relayThreads)) : null;
       viewer.openTitle(getTitleName(index)).playByClock(0);
       waitUntil(() ->
           pair.canConnect()
               ? countPieces(transfers, false) >= PEER_PIECE_COUNT
               : countPieces(transfers, true) >= SERVER_PIECE_COUNT);
       long countAfterChange = 0;
-      if (pair.variant().changesMapping()) {
-        restartRouter(pair.variant(), sourceHome.router(), viewerHome.router(), index);
+      if (pair.hasFault()) {
+        switch (pair.variant()) {
+          case RELAY_LEAVES -> relay.close();
+          case RELAY_STALLS -> relays.<AutoCloseable>push(blockEventLoop(relayThreads)::release);
+          default -> restartRouter(pair.variant(), sourceHome.router(), viewerHome.router(), index);
+        }
+        if (relay != null) {
+          relays.push(startRelay(index, 5, threads));
+        }
         // One piece may have arrived before the change, and be reported after it.
         long countBeforeChange = countPieces(transfers, false) + 1;
         waitUntil(() -> countPieces(transfers, false) >= countBeforeChange + PEER_PIECE_COUNT);
@@ -139,8 +154,30 @@ final class PairRunner {
           countAfterChange,
           countPieces(transfers, true),
           countTransfers(
-              transfers, transfer -> transfer.outcome() == ViewerListener.Outcome.REJECTED));
+              transfers, transfer -> transfer.outcome() == ViewerListener.Outcome.REJECTED),
+          countTransfers(
+              transfers,
+              transfer ->
+                  transfer.isRelayed() && transfer.outcome() == ViewerListener.Outcome.VERIFIED),
+          viewer.getStatistics().latePieceCount());
     }
+  }
+
+  private Viewer startRelay(int index, int hostOctet, IoThreads relayThreads) throws Exception {
+    Viewer relay =
+        createBuilder(
+                addHome(RouterKind.OPEN, index, hostOctet), "relay-" + index + "-" + hostOctet)
+            .setThreads(relayThreads)
+            .start();
+    relay.openTitle(getTitleName(index));
+    return relay;
+  }
+
+  /** Returns the semaphore that lets the event loop continue. */
+  private static Semaphore blockEventLoop(IoThreads blocked) {
+    var semaphore = new Semaphore(0);
+    blocked.getEventLoops().execute(semaphore::acquireUninterruptibly);
+    return semaphore;
   }
 
   private static void restartRouter(

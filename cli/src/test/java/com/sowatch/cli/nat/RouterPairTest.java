@@ -25,6 +25,16 @@ class RouterPairTest {
   @TestFactory
   Stream<DynamicTest> viewerUsesThePeerExactlyIfTheirRoutersAllow(@TempDir Path directory)
       throws Exception {
+    return runPairs(listPairs(), directory);
+  }
+
+  @TestFactory
+  Stream<DynamicTest> relayConnectsRoutersThatCannotAndItsFaultCostsNoDeadline(
+      @TempDir Path directory) throws Exception {
+    return runPairs(listRelayedPairs(), directory);
+  }
+
+  private static Stream<DynamicTest> runPairs(List<Pair> pairs, Path directory) throws Exception {
     List<String> unshareCommand = HomeNetworks.findUnshareCommand();
     assumeTrue(unshareCommand != null, "needs network namespaces and nftables");
     Path resultFile = directory.resolve("results.json");
@@ -34,7 +44,7 @@ class RouterPairTest {
                 unshareCommand,
                 PairRunner.class,
                 LocalCluster.Settings.SMALL_JVM_OPTIONS,
-                List.of(directory.toString(), Json.toText(listPairs()), resultFile.toString()),
+                List.of(directory.toString(), Json.toText(pairs), resultFile.toString()),
                 directory.resolve("viewers.log")))) {
       await().atMost(Duration.ofMinutes(5)).until(process::hasSucceeded);
     }
@@ -62,6 +72,19 @@ class RouterPairTest {
     return pairs;
   }
 
+  private static List<Pair> listRelayedPairs() {
+    List<Pair> pairs = new ArrayList<>();
+    for (RouterKind viewer :
+        List.of(
+            RouterKind.INDEPENDENT_MAPPING, RouterKind.DEPENDENT_MAPPING, RouterKind.UDP_BLOCKED)) {
+      pairs.add(new Pair(RouterKind.DEPENDENT_MAPPING, viewer, Pair.Variant.WITH_RELAY));
+    }
+    for (Pair.Variant variant : List.of(Pair.Variant.RELAY_LEAVES, Pair.Variant.RELAY_STALLS)) {
+      pairs.add(new Pair(RouterKind.INDEPENDENT_MAPPING, RouterKind.DEPENDENT_MAPPING, variant));
+    }
+    return pairs;
+  }
+
   private static void checkResult(PairRunner.Result result) {
     assertThat(result.rejectedCount()).as("%s", result).isZero();
     if (result.pair().canConnect()) {
@@ -74,7 +97,11 @@ class RouterPairTest {
           .as("%s", result)
           .isGreaterThanOrEqualTo(PairRunner.SERVER_PIECE_COUNT);
     }
-    if (result.pair().variant().changesMapping()) {
+    if (result.pair().variant().hasRelay()) {
+      assertThat(result.relayedPieceCount()).as("%s", result).isEqualTo(result.peerPieceCount());
+      assertThat(result.latePieceCount()).as("%s", result).isZero();
+    }
+    if (result.pair().hasFault()) {
       assertThat(result.peerPieceCountAfterChange())
           .as("%s", result)
           .isGreaterThanOrEqualTo(PairRunner.PEER_PIECE_COUNT);

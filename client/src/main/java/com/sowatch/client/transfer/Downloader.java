@@ -1,5 +1,6 @@
 package com.sowatch.client.transfer;
 
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Limits;
@@ -30,6 +31,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +141,15 @@ public final class Downloader {
   }
 
   private ChannelFuture openConnection(SourceAddress source, KeyFingerprint fingerprint) {
+    return openConnection(
+        source.endpoint(), fingerprint, channel -> new Connection(channel, source));
+  }
+
+  /** {@code readerFactory} gets the channel while its pipeline is empty. */
+  ChannelFuture openConnection(
+      Endpoint endpoint,
+      KeyFingerprint fingerprint,
+      Function<Channel, ResponseReader> readerFactory) {
     var initializer =
         new ChannelInitializer<Channel>() {
           @Override
@@ -146,7 +157,7 @@ public final class Downloader {
             var config = new HttpDecoderConfig().setMaxChunkSize(MAX_READ_BYTES);
             SslHandler tls = PinnedTls.createHandler(channel.alloc(), fingerprint);
             tls.setHandshakeTimeoutMillis(0);
-            var connection = new Connection(channel, source);
+            ResponseReader connection = readerFactory.apply(channel);
             channel
                 .pipeline()
                 .addLast(
@@ -164,7 +175,7 @@ public final class Downloader {
                     connection);
           }
         };
-    return bootstrap.clone().handler(initializer).connect(source.endpoint().toSocketAddress());
+    return bootstrap.clone().handler(initializer).connect(endpoint.toSocketAddress());
   }
 
   private final class Connection extends ResponseReader {

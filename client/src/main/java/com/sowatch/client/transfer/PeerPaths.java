@@ -3,6 +3,7 @@ package com.sowatch.client.transfer;
 import com.sowatch.client.logic.Path;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.Ticket;
 import com.sowatch.source.quic.QuicSocket;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.quic.QuicChannel;
@@ -28,6 +29,7 @@ public final class PeerPaths {
   private final Consumer<Path> onFailed;
   private final Map<Path, Future<?>> handshakes = new HashMap<>();
   private final Map<Path, QuicConnection> connections = new HashMap<>();
+  private final Map<Path, RelayedConnection> relayedConnections = new HashMap<>();
 
   /**
    * The callbacks may run within {@link #openPath}, but never after {@link #closePath}.
@@ -49,6 +51,10 @@ public final class PeerPaths {
 
   public void openPath(Path path) {
     KeyFingerprint fingerprint = path.getKeyFingerprint();
+    if (path.getRelay() != null && fingerprint != null) {
+      openRelayedPath(path, path.getRelay().ticket(), fingerprint);
+      return;
+    }
     Future<?> handshake;
     if (fingerprint == null) {
       handshake = eventLoop.newFailedFuture(new IOException("the source has reported no key"));
@@ -63,7 +69,18 @@ public final class PeerPaths {
     var unused = handshake.addListener(ignored -> onHandshakeEnded(path, handshake));
   }
 
+  public void renewPath(Path path) {
+    RelayedConnection connection = relayedConnections.get(path);
+    if (connection != null && path.getRelay() != null) {
+      connection.renewTicket(path.getRelay().ticket());
+    }
+  }
+
   public void closePath(Path path) {
+    RelayedConnection relayed = relayedConnections.remove(path);
+    if (relayed != null) {
+      relayed.close();
+    }
     Future<?> handshake = handshakes.remove(path);
     if (handshake != null) {
       handshake.cancel(false);
@@ -77,7 +94,10 @@ public final class PeerPaths {
   /** Starts {@code download} from the source at {@link #getAddress} of {@code path}. */
   public void startDownload(Path path, Download download) {
     QuicConnection connection = connections.get(path);
-    if (path.isTcp()) {
+    RelayedConnection relayed = relayedConnections.get(path);
+    if (relayed != null) {
+      relayed.startDownload(download);
+    } else if (path.isTcp() && path.getRelay() == null) {
       downloader.startDownload(download);
     } else if (connection != null) {
       connection.startDownload(download);
@@ -89,10 +109,24 @@ public final class PeerPaths {
   public void closePaths() {
     List.copyOf(handshakes.keySet()).forEach(this::closePath);
     List.copyOf(connections.keySet()).forEach(this::closePath);
+    List.copyOf(relayedConnections.keySet()).forEach(this::closePath);
   }
 
   public static SourceAddress getAddress(Path path) {
     return new SourceAddress(path.getEndpoint(), path.getKeyFingerprint());
+  }
+
+  private void openRelayedPath(Path path, Ticket relayTicket, KeyFingerprint fingerprint) {
+    var connection =
+        new RelayedConnection(downloader, path.getEndpoint(), relayTicket, fingerprint);
+    relayedConnections.put(path, connection);
+    connection.addListeners(
+        () -> onOpened.accept(path),
+        () -> {
+          if (relayedConnections.remove(path) != null) {
+            onFailed.accept(path);
+          }
+        });
   }
 
   private void onHandshakeEnded(Path path, Future<?> handshake) {

@@ -89,6 +89,11 @@ class SourceProbe<R extends ClientRecorder> implements SourceInterceptor {
   }
 
   @Override
+  public final void onForwardingStarted() {
+    recordEvent(ClientRecorder::onSlotTaken);
+  }
+
+  @Override
   public final void onUploadEnded() {
     recordEvent(ClientRecorder::onUploadEnded);
   }

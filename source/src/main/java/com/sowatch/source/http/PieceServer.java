@@ -22,6 +22,9 @@ public final class PieceServer implements AutoCloseable {
    */
   private static final int SEND_BUFFER_BYTES = 256 * 1_024;
 
+  /** A viewer cannot reopen a relayed connection, and a live relay ends it with its lease. */
+  private static final int RELAYED_IDLE_TIMEOUT_MS = 300_000;
+
   private static final int MAX_HEADER_BYTES = 4_096;
 
   /** What all connections of one server share. */
@@ -54,20 +57,37 @@ public final class PieceServer implements AutoCloseable {
 
   public void serveTcp(TcpListener listener, SslContext tlsContext) {
     listener.startAccepting(connection -> {
-      limitSendBuffer(connection);
-      var limits = new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES);
-      connection
-          .pipeline()
-          .addLast(tlsContext.newHandler(connection.alloc()), new HttpServerCodec(limits));
-      addRequestHandler(connection, connection);
+      addTcpHandlers(connection, tlsContext, PieceProtocol.IDLE_TIMEOUT_MS);
       addConnection(connection);
     });
+  }
+
+  /** Serves a connection that has been through {@link #addConnection}. */
+  public void serveAccepted(Channel connection, SslContext tlsContext) {
+    addTcpHandlers(connection, tlsContext, PieceProtocol.IDLE_TIMEOUT_MS);
+  }
+
+  /** Serves a connection that this source has opened to a relay, before it becomes active. */
+  public void serveRelayed(Channel connection, SslContext tlsContext) {
+    addTcpHandlers(connection, tlsContext, RELAYED_IDLE_TIMEOUT_MS);
+    addConnection(connection);
+  }
+
+  private void addTcpHandlers(Channel connection, SslContext tlsContext, int idleTimeoutMs) {
+    limitSendBuffer(connection);
+    var limits = new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES);
+    connection
+        .pipeline()
+        .addLast(tlsContext.newHandler(connection.alloc()), new HttpServerCodec(limits));
+    addRequestHandler(connection, connection, idleTimeoutMs);
   }
 
   /** Call it on the event loop of {@code socket}. */
   public void serveQuic(QuicSocket socket, QuicSslContext tlsContext) {
     socket.startAccepting(
-        tlsContext, this::addConnection, stream -> addRequestHandler(stream, stream.parent()));
+        tlsContext,
+        this::addConnection,
+        stream -> addRequestHandler(stream, stream.parent(), PieceProtocol.IDLE_TIMEOUT_MS));
   }
 
   /** Aborts every upload, and refuses new connections. */
@@ -88,7 +108,13 @@ public final class PieceServer implements AutoCloseable {
     }
   }
 
-  private void addConnection(Channel connection) {
+  /** Keeps the limit on connections from closing {@code connection}. */
+  public void markBusy(Channel connection) {
+    context.limiter().setIdle(connection, false);
+  }
+
+  /** Counts {@code connection} toward the limit, and closes it with the server. */
+  public void addConnection(Channel connection) {
     context.limiter().addConnection(connection);
     var unused =
         connection
@@ -96,9 +122,11 @@ public final class PieceServer implements AutoCloseable {
             .addListener(ignored -> context.limiter().removeConnection(connection));
   }
 
-  private void addRequestHandler(Channel channel, Channel connection) {
+  private void addRequestHandler(Channel channel, Channel connection, int idleTimeoutMs) {
     channel
         .pipeline()
-        .addLast(new HttpObjectAggregator(0), new UploadConnection(context, channel, connection));
+        .addLast(
+            new HttpObjectAggregator(0),
+            new UploadConnection(context, channel, connection, idleTimeoutMs));
   }
 }

@@ -3,11 +3,13 @@ package com.sowatch.source.http;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.TicketVerifier;
 import com.sowatch.source.UploadGate;
@@ -202,8 +204,32 @@ public final class UploadAdmission {
     return ticket.getUploadEndMs(nowMs);
   }
 
+  /** Verifies the ticket with which an end dials this peer as a relay. */
+  public synchronized Ticket verifyRelayTicket(String text) throws RejectedException {
+    Ticket ticket = ticketVerifier.verifyTicket(text);
+    if (ticket.titleId() != Relay.VIEWER_END && ticket.titleId() != Relay.SOURCE_END) {
+      throw new RejectedException(
+          RejectionCause.FORGED, "the ticket is for a title, not for a relay");
+    }
+    if (!gate.isCurrent(ticket, MonotonicClock.readMs())) {
+      throw new RejectedException(
+          RejectionCause.EXPIRED,
+          "the ticket has expired, is for another incarnation, or uploads are off");
+    }
+    return ticket;
+  }
+
+  /** Takes a slot for a relay's bytes. Returns the end of its use, or the minimum if refused. */
+  public long admitCircuit(UploadGate.Upload upload, Ticket ticket) {
+    try {
+      return admitUpload(upload, new Requester(0, ticket, null), ticket.titleId(), null);
+    } catch (RefusedException e) {
+      return Long.MIN_VALUE;
+    }
+  }
+
   /** Call once for every admitted upload. */
-  synchronized void endUpload(UploadGate.Upload upload, long sentBytes, boolean isComplete) {
+  public synchronized void endUpload(UploadGate.Upload upload, long sentBytes, boolean isComplete) {
     releaseSlot(upload);
     byteCount += sentBytes;
     long nowMs = MonotonicClock.readMs();

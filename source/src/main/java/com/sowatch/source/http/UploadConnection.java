@@ -61,6 +61,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
   private final PieceServer.Context server;
   private final Channel channel;
   private final Channel connection;
+  private final int idleTimeoutMs;
   private @Nullable ScheduledFuture<?> timer;
   private @Nullable Upload upload;
   private boolean hasManifestPermit;
@@ -68,7 +69,9 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
   private boolean isKeepAlive;
 
   /** {@code connection} is {@code channel}, or its parent if that is a stream. */
-  UploadConnection(PieceServer.Context server, Channel channel, Channel connection) {
+  UploadConnection(
+      PieceServer.Context server, Channel channel, Channel connection, int idleTimeoutMs) {
+    this.idleTimeoutMs = idleTimeoutMs;
     this.server = server;
     this.channel = channel;
     this.connection = connection;
@@ -76,7 +79,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    setTimer(this::closeChannel, PieceProtocol.IDLE_TIMEOUT_MS);
+    setTimer(this::closeChannel, idleTimeoutMs);
   }
 
   @Override
@@ -299,7 +302,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     endUpload(isSuccess);
     isResponding = !isSuccess;
     if (isSuccess && isKeepAlive) {
-      setTimer(this::closeChannel, PieceProtocol.IDLE_TIMEOUT_MS);
+      setTimer(this::closeChannel, idleTimeoutMs);
     } else {
       closeChannel();
     }

@@ -31,6 +31,9 @@ public interface SourceInterceptor {
   /** Called after the upload that this one preempts, if any, has ended. */
   default void onUploadStarted(int titleId, int piece) {}
 
+  /** The same for bytes that a relay forwards. */
+  default void onForwardingStarted() {}
+
   /** Called once for each upload, before another can start in its slot. */
   default void onUploadEnded() {}
 }

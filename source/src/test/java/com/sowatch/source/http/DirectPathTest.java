@@ -113,7 +113,9 @@ class DirectPathTest {
             Runnable::run,
             limiter,
             SourceInterceptor.NONE);
-    channel.pipeline().addLast(new UploadConnection(context, channel, channel));
+    channel
+        .pipeline()
+        .addLast(new UploadConnection(context, channel, channel, PieceProtocol.IDLE_TIMEOUT_MS));
     var request =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1, HttpMethod.GET, PieceProtocol.formatManifestPath(7));
