@@ -1,43 +1,43 @@
 package com.sowatch.source.relay;
 
-import com.sowatch.source.tls.SourceIdentity;
-import com.sowatch.source.storage.StoredPiece;
-import com.sowatch.source.runtime.SourceInterceptor;
-import com.sowatch.source.runtime.MonotonicClock;
-import com.sowatch.source.runtime.IoThreads;
-import com.sowatch.source.runtime.CloseStack;
-import com.sowatch.source.net.TcpListener;
-import com.sowatch.source.http.UploadAdmission;
-import com.sowatch.source.http.PieceStore;
-import com.sowatch.source.http.PieceServer;
-import com.sowatch.protocol.content.Manifest;
-import com.sowatch.protocol.auth.TicketText;
-import com.sowatch.protocol.auth.TicketSigner;
-import com.sowatch.protocol.auth.SessionKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.LeaseWindow;
+import com.sowatch.protocol.Relay;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.auth.KeyRing;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import java.net.SocketException;
-import java.net.Socket;
+import com.sowatch.protocol.auth.SessionKey;
+import com.sowatch.protocol.auth.TicketSigner;
+import com.sowatch.protocol.auth.TicketText;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.source.http.PieceServer;
+import com.sowatch.source.http.PieceStore;
+import com.sowatch.source.http.UploadAdmission;
+import com.sowatch.source.net.TcpListener;
+import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.source.runtime.IoThreads;
+import com.sowatch.source.runtime.MonotonicClock;
+import com.sowatch.source.runtime.SourceInterceptor;
+import com.sowatch.source.storage.StoredPiece;
+import com.sowatch.source.tls.SourceIdentity;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Random;
-import java.time.Instant;
-import com.sowatch.protocol.LeaseWindow;
-import com.sowatch.protocol.Role;
-import com.sowatch.protocol.Relay;
-import com.sowatch.protocol.Ticket;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plain sockets stand for the two ends of a relay with one slot. */
 @Timeout(60)
@@ -47,7 +47,9 @@ class RelayServerTest {
   private static final int PIECE_BYTES = 500_000;
 
   private final SessionKey sessionKey =
-      KeyRing.generate().issueCredential(Role.VIEWER, 1, Instant.now().plusSeconds(3_600), null).sessionKey();
+      KeyRing.generate()
+          .issueCredential(Role.VIEWER, 1, Instant.now().plusSeconds(3_600), null)
+          .sessionKey();
   private final UploadAdmission admission = new UploadAdmission(INCARNATION, 1, sessionKey);
   private final CloseStack resources = new CloseStack();
   private final byte[] piece = new byte[PIECE_BYTES];
@@ -57,9 +59,17 @@ class RelayServerTest {
   void startRelay() throws IOException {
     new Random(1).nextBytes(piece);
     IoThreads threads = resources.push(new IoThreads(1, 1));
-    var server = resources.push(new PieceServer(1, new EmptyStore(), admission, threads.getDiskExecutor(), SourceInterceptor.NONE));
-    listener = resources.push(new TcpListener(threads.getEventLoops(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
-    new RelayServer(server, admission, SourceInterceptor.NONE).serveTcp(listener, SourceIdentity.generate().createServerContext());
+    var server =
+        resources.push(
+            new PieceServer(
+                1, new EmptyStore(), admission, threads.getDiskExecutor(), SourceInterceptor.NONE));
+    listener =
+        resources.push(
+            new TcpListener(
+                threads.getEventLoops(),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
+    new RelayServer(server, admission, SourceInterceptor.NONE)
+        .serveTcp(listener, SourceIdentity.generate().createServerContext());
   }
 
   @AfterEach
@@ -101,7 +111,8 @@ class RelayServerTest {
           case "expired" -> createTicket(1, Relay.VIEWER_END, -1, LeaseWindow.WHOLE);
           case "for a title" -> createTicket(1, 7, 30_000, LeaseWindow.WHOLE);
           case "other incarnation" ->
-              signTicket(new Ticket(1, valid.subject(), Relay.VIEWER_END, 98, valid.expiryMs(), 0, 0));
+              signTicket(
+                  new Ticket(1, valid.subject(), Relay.VIEWER_END, 98, valid.expiryMs(), 0, 0));
           default -> valid;
         };
     admission.setSlotCount(defect.equals("uploads off") ? 0 : 1);
@@ -122,7 +133,10 @@ class RelayServerTest {
 
   @Test
   void pieceDoesNotPassWithoutAFreeSlot() throws IOException {
-    assertThat(admission.admitCircuit(() -> {}, createTicket(2, Relay.VIEWER_END, 30_000, LeaseWindow.WHOLE))).isPositive();
+    assertThat(
+            admission.admitCircuit(
+                () -> {}, createTicket(2, Relay.VIEWER_END, 30_000, LeaseWindow.WHOLE)))
+        .isPositive();
     Socket viewer = dialRelay(createTicket(1, Relay.VIEWER_END, 30_000, LeaseWindow.WHOLE));
     sendPiece(dialRelay(createTicket(1, Relay.SOURCE_END, 30_000, LeaseWindow.WHOLE)));
 
@@ -151,7 +165,15 @@ class RelayServerTest {
 
   private Ticket createTicket(long leaseId, int end, int validityMs, LeaseWindow window) {
     return signTicket(
-        new Ticket(leaseId, RATE_KILOBITS_PER_SECOND, end, INCARNATION, MonotonicClock.readMs() + validityMs, window, 0, 0));
+        new Ticket(
+            leaseId,
+            RATE_KILOBITS_PER_SECOND,
+            end,
+            INCARNATION,
+            MonotonicClock.readMs() + validityMs,
+            window,
+            0,
+            0));
   }
 
   private Ticket signTicket(Ticket ticket) {
@@ -159,26 +181,34 @@ class RelayServerTest {
   }
 
   private Socket dialRelay(Ticket ticket) throws IOException {
-    Socket socket = resources.push(new Socket(InetAddress.getLoopbackAddress(), listener.getAddress().getPort()));
+    Socket socket =
+        resources.push(
+            new Socket(InetAddress.getLoopbackAddress(), listener.getAddress().getPort()));
     socket.setSoTimeout(20_000);
     sendTicket(socket, ticket);
     return socket;
   }
 
   private static void sendTicket(Socket socket, Ticket ticket) throws IOException {
-    sendFrame(socket, RelayEncoder.TICKET_FRAME, TicketText.formatTicket(ticket).getBytes(StandardCharsets.US_ASCII));
+    sendFrame(
+        socket,
+        RelayEncoder.TICKET_FRAME,
+        TicketText.formatTicket(ticket).getBytes(StandardCharsets.US_ASCII));
   }
 
   private static void sendFrame(Socket socket, byte type, byte[] payload) throws IOException {
     ByteBuffer frame = ByteBuffer.allocate(RelayEncoder.HEADER_BYTES + payload.length);
-    socket.getOutputStream().write(frame.put(type).putShort((short) payload.length).put(payload).array());
+    socket
+        .getOutputStream()
+        .write(frame.put(type).putShort((short) payload.length).put(payload).array());
   }
 
   private void sendPiece(Socket socket) {
     Thread.startVirtualThread(() -> {
       try {
         for (int offset = 0; offset < PIECE_BYTES; offset += 10_000) {
-          sendFrame(socket, RelayEncoder.DATA_FRAME, Arrays.copyOfRange(piece, offset, offset + 10_000));
+          sendFrame(
+              socket, RelayEncoder.DATA_FRAME, Arrays.copyOfRange(piece, offset, offset + 10_000));
         }
       } catch (IOException _) {
         // The relay has ended the circuit, which the other end shows.
