@@ -17,29 +17,21 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
-import org.HdrHistogram.Histogram;
-import org.HdrHistogram.Recorder;
+import java.util.Optional;
 
 /**
  * One process of {@link ReplicationBenchmark}. Proposes to each group that it leads, on a timer.
  */
 final class BenchmarkNode {
-  private static final long BATCH_INTERVAL_NANOS = 10_000_000;
-  private static final int MIN_ENTRY_BYTES = 5_000;
-  private static final int MAX_ENTRY_BYTES = 50_000;
   private static final int SNAPSHOT_BYTES = 16 << 20;
-  private static final Recorder LATENCY_MICROS = new Recorder(3);
 
   private BenchmarkNode() {}
 
-  /** Arguments: node id, data directory, group count, and the ports of nodes 0, 1 and 2. */
+  /** Arguments: node id, data directory, shard count, and the ports of all nodes. */
   static void main(String[] arguments) throws IOException {
     int nodeId = Integer.parseInt(arguments[0]);
     List<InetSocketAddress> addresses =
-        Arrays.stream(arguments, 3, 6)
+        Arrays.stream(arguments, 3, arguments.length)
             .map(Integer::parseInt)
             .map(port -> new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
             .toList();
@@ -56,12 +48,15 @@ final class BenchmarkNode {
                 HostSettings.DEFAULT_ELECTION_TIMEOUT,
                 HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES));
     List<Group> groups = new ArrayList<>();
-    for (int index = 0; index < Integer.parseInt(arguments[2]); index++) {
-      var group = new Group(index);
-      group.replica = host.startGroup("group-" + index, Set.of(0, 1, 2), group);
-      groups.add(group);
+    int shardCount = Integer.parseInt(arguments[2]);
+    // The last group stands for the control group, which is idle.
+    for (int index = 0; index <= shardCount; index++) {
+      if (Placement.getMemberIds(index).contains(nodeId)) {
+        var group = new Group(index, index < shardCount);
+        group.replica = host.startGroup("group-" + index, Placement.getMemberIds(index), group);
+        groups.add(group);
+      }
     }
-    Thread.ofPlatform().daemon().name("proposer").start(() -> proposeForever(groups));
     for (String command = IO.readln(); command != null; command = IO.readln()) {
       IO.println("reply " + runCommand(command, nodeId, host, groups));
     }
@@ -70,25 +65,22 @@ final class BenchmarkNode {
 
   private static String runCommand(
       String command, int nodeId, ReplicationHost host, List<Group> groups) {
-    return switch (command) {
+    String[] words = command.split(" ", -1);
+    return switch (words[0]) {
       case "balance" -> {
         for (Group group : groups) {
-          if (group.term != 0 && group.index % 3 != nodeId) {
-            group.replica.transferLeadership(group.index % 3);
+          if (group.term != 0 && Placement.getLeaderId(group.index) != nodeId) {
+            group.replica.transferLeadership(Placement.getLeaderId(group.index));
           }
         }
         yield String.valueOf(
             host.getStatuses().stream().allMatch(status -> status.detail().isEmpty())
-                && groups.stream().allMatch(each -> each.replica.getLeaderId() == each.index % 3));
+                && groups.stream()
+                    .allMatch(
+                        each -> each.replica.getLeaderId() == Placement.getLeaderId(each.index)));
       }
-      case "latency" -> {
-        Histogram latency = LATENCY_MICROS.getIntervalHistogram();
-        yield "%d %d %d"
-            .formatted(
-                latency.getTotalCount(),
-                latency.getValueAtPercentile(50),
-                latency.getValueAtPercentile(99));
-      }
+      case "load" -> Proposer.setLoad(words);
+      case "latency" -> Proposer.drainLatencies();
       case "memory" -> {
         System.gc();
         yield "%d MB heap, %d threads"
@@ -96,28 +88,10 @@ final class BenchmarkNode {
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1_000_000,
                 ManagementFactory.getThreadMXBean().getThreadCount());
       }
-      case "counts" -> String.join(" ", groups.stream().map(g -> "" + g.appliedCount).toList());
+      case "counts" ->
+          String.join(" ", groups.stream().map(g -> g.index + " " + g.appliedCount).toList());
       default -> throw new IllegalArgumentException(command);
     };
-  }
-
-  /** The groups take turns, so that their entries do not share thread wake-ups. */
-  private static void proposeForever(List<Group> groups) {
-    var random = new Random();
-    byte[] content = new byte[MAX_ENTRY_BYTES];
-    random.nextBytes(content);
-    long dueNanos = System.nanoTime();
-    while (true) {
-      dueNanos = Math.max(dueNanos, System.nanoTime() - BATCH_INTERVAL_NANOS);
-      LockSupport.parkNanos(dueNanos - System.nanoTime());
-      for (Group group : groups) {
-        dueNanos += BATCH_INTERVAL_NANOS / groups.size();
-        if (group.term != 0) {
-          LockSupport.parkNanos(dueNanos - System.nanoTime());
-          group.propose(Arrays.copyOf(content, random.nextInt(MIN_ENTRY_BYTES, MAX_ENTRY_BYTES)));
-        }
-      }
-    }
   }
 
   /** Each entry carries its number, so a gap or a repetition quarantines the replica. */
@@ -128,7 +102,11 @@ final class BenchmarkNode {
     volatile long appliedCount;
     private long proposedCount;
 
-    Group(int index) {
+    private final boolean isLoaded;
+    private Optional<Thread> proposer = Optional.empty();
+
+    Group(int index, boolean isLoaded) {
+      this.isLoaded = isLoaded;
       this.index = index;
     }
 
@@ -140,7 +118,7 @@ final class BenchmarkNode {
           term,
           committed -> {
             if (committed) {
-              LATENCY_MICROS.recordValue((System.nanoTime() - startNanos) / 1000);
+              Proposer.recordLatency(startNanos);
             }
           });
     }
@@ -173,12 +151,16 @@ final class BenchmarkNode {
     public synchronized void onLeaderStart(long newTerm) {
       proposedCount = appliedCount;
       term = newTerm;
+      if (isLoaded) {
+        proposer = Optional.of(Proposer.startThread(this::propose));
+      }
       IO.println("leader " + index + " " + appliedCount);
     }
 
     @Override
     public void onLeaderStop() {
       term = 0;
+      proposer.ifPresent(Thread::interrupt);
     }
   }
 }

@@ -3,7 +3,6 @@ package com.sowatch.replication.benchmark;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,8 +42,8 @@ final class NodeProcess {
     return parseNumbers(runCommand(command));
   }
 
-  Duration getCpuTime() {
-    return process.info().totalCpuDuration().orElseThrow();
+  long getProcessId() {
+    return process.pid();
   }
 
   void sendSignal(String name) throws IOException, InterruptedException {

@@ -1,6 +1,9 @@
 package com.sowatch.replication.benchmark;
 
+import static com.sowatch.replication.benchmark.Placement.NODE_COUNT;
+
 import com.sowatch.replication.benchmark.NodeProcess.LeaderStart;
+import com.sowatch.replication.benchmark.ThreadTimes.Usage;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,32 +17,35 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
 /**
- * Runs three node processes on loopback. Each group commits 100 entries a second of 5 to 50 KB.
- * docs/replication.md has the command. Arguments:
+ * Runs six node processes on loopback, with some shards and one idle group. docs/replication.md has
+ * the command. Arguments:
  *
  * <ul>
- *   <li>{@code load GROUP_COUNT WINDOW_COUNT}: CPU, latency, disk and heap in windows of 10 s. The
- *       first two are warm-up.
- *   <li>{@code failover GROUP_COUNT FAULT_COUNT}: time to a new leader after SIGKILL and SIGSTOP in
- *       turn, then SIGKILL of all three. Fails if a new leader lacks an applied entry.
+ *   <li>{@code load SHARD_COUNT LOAD...}: CPU by thread, wake-ups and commit latency under each
+ *       load, after a warm-up. A load is {@code TICK_MS,MEAN_ENTRY_BYTES}, and with {@code ,spread}
+ *       the nodes' ticks are not aligned.
+ *   <li>{@code failover SHARD_COUNT FAULT_COUNT}: time to a new leader after SIGKILL and SIGSTOP in
+ *       turn, then SIGKILL of all. Fails if a new leader lacks an applied entry.
  * </ul>
  */
 final class ReplicationBenchmark {
-  private static final int REPLICA_COUNT = 3;
+  private static final int WARM_UP_SECONDS = 30;
   private static final int WINDOW_SECONDS = 10;
 
-  private final int groupCount;
+  private final int shardCount;
   private final Path directory = Files.createTempDirectory("replication-benchmark");
   private final List<String> ports = new ArrayList<>();
-  private final NodeProcess[] nodes = new NodeProcess[REPLICA_COUNT];
+  private final NodeProcess[] nodes = new NodeProcess[NODE_COUNT];
   private final BlockingQueue<LeaderStart> leaderStarts = new LinkedBlockingQueue<>();
 
-  private ReplicationBenchmark(int groupCount) throws IOException {
-    this.groupCount = groupCount;
-    while (ports.size() < REPLICA_COUNT) {
+  private ReplicationBenchmark(int shardCount) throws IOException {
+    this.shardCount = shardCount;
+    while (ports.size() < NODE_COUNT) {
       try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         ports.add(String.valueOf(socket.getLocalPort()));
       }
@@ -52,7 +58,7 @@ final class ReplicationBenchmark {
       benchmark.startAllNodes();
       benchmark.balanceLeaders();
       switch (arguments[0]) {
-        case "load" -> benchmark.measureLoad(Integer.parseInt(arguments[2]));
+        case "load" -> benchmark.measureLoads(List.of(arguments).subList(2, arguments.length));
         case "failover" -> benchmark.measureFailover(Integer.parseInt(arguments[2]));
         default -> throw new IllegalArgumentException("expected load or failover");
       }
@@ -62,47 +68,77 @@ final class ReplicationBenchmark {
     }
   }
 
-  private void measureLoad(int windowCount) throws Exception {
-    for (int window = 0; window < windowCount; window++) {
-      long cpuNanos = 0;
-      for (NodeProcess node : nodes) {
-        node.runCommand("latency");
-        cpuNanos -= node.getCpuTime().toNanos();
-      }
-      TimeUnit.SECONDS.sleep(WINDOW_SECONDS);
-      long entryCount = 0;
-      long medianMicros = 0;
-      long p99Micros = 0;
-      for (NodeProcess node : nodes) {
-        long[] latency = node.readNumbers("latency");
-        cpuNanos += node.getCpuTime().toNanos();
-        entryCount += latency[0];
-        medianMicros = Math.max(medianMicros, latency[1]);
-        p99Micros = Math.max(p99Micros, latency[2]);
-      }
-      System.out.printf(
-          "%d entries/s, %d us CPU/entry, %.2f cores, p50 %d us, p99 %d us, %d elections;"
-              + " node 0: %d MB disk, %s%n",
-          entryCount / WINDOW_SECONDS,
-          cpuNanos / 1000 / Math.max(entryCount, 1),
-          cpuNanos / 1e9 / WINDOW_SECONDS,
-          medianMicros,
-          p99Micros,
-          leaderStarts.drainTo(new ArrayList<>()),
-          FileUtils.sizeOfDirectory(directory.resolve("0").toFile()) / 1_000_000,
-          nodes[0].runCommand("memory"));
+  private void measureLoads(List<String> loads) throws Exception {
+    setLoad("4,2000");
+    TimeUnit.SECONDS.sleep(WARM_UP_SECONDS);
+    for (String load : loads) {
+      balanceLeaders();
+      setLoad(load);
+      TimeUnit.SECONDS.sleep(2);
+      measureLoad(load);
     }
+    System.out.println("node 0: " + nodes[0].runCommand("memory"));
+  }
+
+  private void setLoad(String load) throws Exception {
+    String[] fields = load.split(",", -1);
+    long tickMicros = 1000 * Long.parseLong(fields[0]);
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      long phaseMicros = fields.length > 2 ? tickMicros * nodeId / NODE_COUNT : 0;
+      nodes[nodeId].runCommand("load " + tickMicros + " " + fields[1] + " " + phaseMicros);
+    }
+  }
+
+  private void measureLoad(String load) throws Exception {
+    List<Long> processIds = Stream.of(nodes).map(NodeProcess::getProcessId).toList();
+    for (NodeProcess node : nodes) {
+      node.runCommand("latency");
+    }
+    ThreadTimes before = ThreadTimes.read(processIds);
+    TimeUnit.SECONDS.sleep(WINDOW_SECONDS);
+    Map<String, Usage> usages = ThreadTimes.read(processIds).subtract(before);
+    long entryCount = 0;
+    long medianMicros = 0;
+    long p99Micros = 0;
+    for (NodeProcess node : nodes) {
+      long[] latency = node.readNumbers("latency");
+      entryCount += latency[0];
+      medianMicros = Math.max(medianMicros, latency[1]);
+      p99Micros = Math.max(p99Micros, latency[2]);
+    }
+    usages.keySet().removeIf(name -> name.contains("Compiler"));
+    System.out.printf(
+        "load %s: %s without the compiler; %d entries/s, p50 %.1f ms, p99 %.1f ms, %d elections%n",
+        load,
+        formatUsage(usages.values().stream().reduce((sum, each) -> sum.add(each, 1)).orElseThrow()),
+        entryCount / WINDOW_SECONDS,
+        medianMicros / 1e3,
+        p99Micros / 1e3,
+        leaderStarts.drainTo(new ArrayList<>()));
+    usages.values().stream()
+        .filter(usage -> usage.cpuNanos() > WINDOW_SECONDS * 2_000_000L)
+        .forEach(usage -> System.out.printf("  %-16s %s%n", usage.name(), formatUsage(usage)));
+  }
+
+  private static String formatUsage(Usage usage) {
+    return "%.3f cores, %d wake-ups/s"
+        .formatted(usage.cpuNanos() / 1e9 / WINDOW_SECONDS, usage.wakeUpCount() / WINDOW_SECONDS);
   }
 
   private void measureFailover(int faultCount) throws Exception {
     for (int fault = 0; fault < faultCount; fault++) {
-      int nodeId = fault % REPLICA_COUNT;
+      int nodeId = fault % NODE_COUNT;
       String signal = fault % 2 == 0 ? "KILL" : "STOP";
+      setLoad("20,20000");
       TimeUnit.SECONDS.sleep(3);
-      long[] appliedCounts = nodes[nodeId].readNumbers("counts");
+      long[] appliedCounts = readAppliedCounts();
       long startNanos = System.nanoTime();
       nodes[nodeId].sendSignal(signal);
-      reportElections("SIG" + signal, groupCount / REPLICA_COUNT, appliedCounts, startNanos);
+      long ledCount =
+          IntStream.rangeClosed(0, shardCount)
+              .filter(index -> Placement.getLeaderId(index) == nodeId)
+              .count();
+      reportElections("SIG" + signal, ledCount, appliedCounts, startNanos);
       if (signal.equals("KILL")) {
         nodes[nodeId].kill();
         startNode(nodeId);
@@ -111,15 +147,27 @@ final class ReplicationBenchmark {
       }
       balanceLeaders();
     }
-    long[] appliedCounts = nodes[0].readNumbers("counts");
+    long[] appliedCounts = readAppliedCounts();
     killAllNodes();
     leaderStarts.clear(); // The last two to die may have held an election.
     long startNanos = System.nanoTime();
     startAllNodes();
-    reportElections("restart of all", groupCount, appliedCounts, startNanos);
+    reportElections("restart of all", shardCount + 1, appliedCounts, startNanos);
   }
 
-  private void reportElections(String fault, int electionCount, long[] minCounts, long startNanos)
+  private long[] readAppliedCounts() throws Exception {
+    long[] counts = new long[shardCount + 1];
+    for (NodeProcess node : nodes) {
+      long[] pairs = node.readNumbers("counts");
+      for (int offset = 0; offset < pairs.length; offset += 2) {
+        int index = (int) pairs[offset];
+        counts[index] = Math.max(counts[index], pairs[offset + 1]);
+      }
+    }
+    return counts;
+  }
+
+  private void reportElections(String fault, long electionCount, long[] minCounts, long startNanos)
       throws InterruptedException {
     Map<Integer, Long> delaysMillis = new HashMap<>();
     while (delaysMillis.size() < electionCount) {
@@ -150,13 +198,13 @@ final class ReplicationBenchmark {
 
   private void startNode(int nodeId) throws IOException {
     List<String> arguments =
-        new ArrayList<>(List.of("" + nodeId, "" + directory.resolve("" + nodeId), "" + groupCount));
+        new ArrayList<>(List.of("" + nodeId, "" + directory.resolve("" + nodeId), "" + shardCount));
     arguments.addAll(ports);
     nodes[nodeId] = new NodeProcess(arguments, leaderStarts::add);
   }
 
   private void startAllNodes() throws IOException {
-    for (int nodeId = 0; nodeId < REPLICA_COUNT; nodeId++) {
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
       startNode(nodeId);
     }
   }
