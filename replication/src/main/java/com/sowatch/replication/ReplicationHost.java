@@ -1,5 +1,6 @@
 package com.sowatch.replication;
 
+import com.sowatch.replication.raft.LogWriter;
 import com.sowatch.replication.raft.HostContext;
 import com.sowatch.replication.raft.JraftRuntime;
 import com.sowatch.replication.raft.RaftReplica;
@@ -46,7 +47,7 @@ public final class ReplicationHost implements AutoCloseable {
     ExecutorService workers =
         Executors.newCachedThreadPool(new DefaultThreadFactory("replication-worker", true));
     this.dataDirectory = dataDirectory;
-    this.context = new HostContext(settings, transport, workers, snapshotWriter);
+    this.context = new HostContext(settings, transport, workers, snapshotWriter, LogWriter.start());
     this.messenger = new TransportMessenger(transport, Lane.MESSENGER, messengerThreads);
     RaftRequestRouter.registerHandlers(context, replicas);
   }
@@ -158,6 +159,7 @@ public final class ReplicationHost implements AutoCloseable {
     replicas.values().forEach(RaftReplica::stop);
     replicas.clear();
     context.transport().close();
+    context.logWriter().close();
     List.of(context.workers(), snapshotWriter, messengerThreads).forEach(ExecutorService::shutdown);
     try {
       dataDirectory.close();

@@ -1,5 +1,12 @@
 package com.sowatch.replication.internal;
 
+import com.alipay.sofa.jraft.core.ReadOnlyServiceImpl;
+import com.alipay.sofa.jraft.ReadOnlyService;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.locks.Lock;
+import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.lmax.disruptor.dsl.Disruptor;
 import static java.lang.invoke.MethodType.methodType;
 
 import com.alipay.sofa.jraft.FSMCaller;
@@ -28,7 +35,7 @@ import java.util.function.UnaryOperator;
 import org.apache.commons.lang3.function.Failable;
 
 /**
- * The only class that uses non-public members of JRaft. It resolves each by name and type when it
+ * With {@link EventQueue}, the only class that uses non-public members of JRaft. It resolves each by name and type when it
  * is initialized, so an incompatible JRaft fails the start, not a later recovery.
  */
 public final class JraftInternals {
@@ -67,8 +74,48 @@ public final class JraftInternals {
       findField(NodeImpl.class, "voteTimer", RepeatedTimer.class);
   private static final VarHandle TIMER_TIMEOUT =
       findField(RepeatedTimer.class, "timeoutMs", int.class);
+  private static final VarHandle LOG_DISRUPTOR =
+      findField(LogManagerImpl.class, "disruptor", Disruptor.class);
+  private static final VarHandle LOG_EVENT_CLOSURE =
+      findField(
+          Failable.get(() -> Class.forName(LogManagerImpl.class.getName() + "$StableClosureEvent")),
+          "done",
+          LogManager.StableClosure.class);
+  private static final VarHandle PROPOSAL_DISRUPTOR =
+      findField(NodeImpl.class, "applyDisruptor", Disruptor.class);
+  private static final VarHandle WRITE_LOCK = findField(NodeImpl.class, "writeLock", Lock.class);
+  private static final VarHandle READ_SERVICE =
+      findField(NodeImpl.class, "readOnlyService", ReadOnlyService.class);
+  private static final VarHandle READ_SCANNER =
+      findField(ReadOnlyServiceImpl.class, "scheduledExecutorService", ScheduledExecutorService.class);
 
   private JraftInternals() {}
+
+  /** Ends the thread that appends the proposals of {@code node}, and returns its queue. */
+  public static EventQueue detachProposalQueue(NodeImpl node) {
+    return new EventQueue((Disruptor<?>) PROPOSAL_DISRUPTOR.get(node));
+  }
+
+  public static Lock getWriteLock(NodeImpl node) {
+    return (Lock) WRITE_LOCK.get(node);
+  }
+
+  /** Ends the thread that polls for reads through {@link NodeImpl#readIndex}, which nothing calls. */
+  public static void stopReadScanner(NodeImpl node) {
+    var service = (ReadOnlyServiceImpl) READ_SERVICE.get(node);
+    ((ScheduledExecutorService) READ_SCANNER.get(service)).shutdown();
+  }
+
+  /** Ends the thread that writes the log of {@code node}, and returns its queue. */
+  public static EventQueue detachLogQueue(NodeImpl node) {
+    return new EventQueue((Disruptor<?>) LOG_DISRUPTOR.get((LogManagerImpl) getLogManager(node)));
+  }
+
+  /** Returns the entries that an event of {@link #detachLogQueue} appends, if any. */
+  public static List<LogEntry> getEntries(Object logEvent) {
+    var closure = (LogManager.StableClosure) LOG_EVENT_CLOSURE.get(logEvent);
+    return closure == null || closure.getEntries() == null ? List.of() : closure.getEntries();
+  }
 
   /** Sets how long {@code node} stays a candidate, from its next election on. */
   public static void setVoteTimeout(NodeImpl node, int timeoutMillis) {

@@ -1,5 +1,6 @@
 package com.sowatch.replication.raft;
 
+import java.util.function.Consumer;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.StateMachine;
 import com.alipay.sofa.jraft.Status;
@@ -37,7 +38,7 @@ final class JraftNode {
   }
 
   /** Restores the snapshot and starts the timers. JRaft logs the cause if it returns false. */
-  boolean start(Set<Integer> initialMemberIds, StateMachine fsm, ReplicaRpcClient rpcClient) {
+  boolean start(Set<Integer> initialMemberIds, StateMachine fsm, ReplicaRpcClient rpcClient, Consumer<Throwable> failureHandler) {
     int timeoutMillis = Math.toIntExact(host.settings().electionTimeout().toMillis());
     NodeOptions options = new TransportRpcFactory.ReplicaOptions(rpcClient);
     options.setFsm(fsm);
@@ -69,12 +70,16 @@ final class JraftNode {
     // in one JVM, so the node leaves it at once.
     NodeManager registry = NodeManager.getInstance();
     synchronized (registry) {
+      GroupExecutor.registerGroup(node.getGroupId());
       registry.addAddress(node.getServerId().getEndpoint());
       if (!node.init(options)) {
         return false;
       }
       registry.remove(node);
     }
+    host.logWriter().addLog(JraftInternals.detachLogQueue(node), storage, failureHandler);
+    ProposalDispatcher.start(host, node, failureHandler);
+    JraftInternals.stopReadScanner(node);
     return true;
   }
 

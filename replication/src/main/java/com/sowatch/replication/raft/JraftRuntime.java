@@ -1,5 +1,6 @@
 package com.sowatch.replication.raft;
 
+import com.sowatch.replication.internal.EventQueue;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.sowatch.replication.internal.JraftInternals;
 import java.lang.invoke.MethodHandles;
@@ -25,6 +26,7 @@ public final class JraftRuntime {
     try {
       loadNodeClass();
       MethodHandles.lookup().ensureInitialized(JraftInternals.class);
+      MethodHandles.lookup().ensureInitialized(EventQueue.class);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot load JRaft", e);
     }

@@ -115,7 +115,7 @@ public final class RaftReplica implements Replica {
   public void start(boolean mayCreateGroup) {
     boolean isFounder = mayCreateGroup && initialMemberIds.contains(host.settings().nodeId());
     var rpcClient = new ReplicaRpcClient(host, gate, preVotes, backoff, snapshots, members);
-    if (!node.start(isFounder ? initialMemberIds : Set.of(), applier, rpcClient)) {
+    if (!node.start(isFounder ? initialMemberIds : Set.of(), applier, rpcClient, failure -> quarantine.enter("JRaft failed", failure))) {
       stop();
       throw new ReplicationException(
           "cannot start group " + groupId + ": " + quarantine.getReason());

@@ -1,5 +1,8 @@
 package com.sowatch.replication.raft;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.option.RpcOptions;
@@ -35,6 +38,7 @@ final class ReplicaRpcClient implements RpcClient {
   private final Snapshots snapshots;
   private final MemberClient members;
   private final VoteConfirmation votes = new VoteConfirmation();
+  private final Map<Integer, FollowerTraffic> traffic = new ConcurrentHashMap<>();
 
   /** JRaft sets this while the node starts, before it sends any request. */
   private volatile @Nullable ReplicatorGroup replicators;
@@ -69,14 +73,9 @@ final class ReplicaRpcClient implements RpcClient {
     Executor workers = host.workers();
     try {
       switch (request) {
-        case AppendEntriesRequest append when append.getEntriesCount() == 0 -> sendHeartbeat(call);
-        case AppendEntriesRequest append -> {
-          // The callback sends the next entries. It stays on the event loop, which saves a thread
-          // wake-up for each entry, unless it may have to read them from the disk.
-          long lag = append.getCommittedIndex() - append.getPrevLogIndex();
-          Executor executor = lag <= MAX_CACHED_LAG_ENTRIES ? Runnable::run : workers;
-          sendCall(call, RaftMethod.APPEND_ENTRIES, Lane.LOG, executor);
-        }
+        case AppendEntriesRequest append when append.getEntriesCount() == 0 ->
+            sendHeartbeat(call, append);
+        case AppendEntriesRequest append -> sendEntries(call, append);
         case RequestVoteRequest vote -> {
           gate.checkRecovered();
           if (vote.getPreVote()) {
@@ -129,8 +128,42 @@ final class ReplicaRpcClient implements RpcClient {
   @Override
   public void shutdown() {}
 
-  /** Also sends probes, which carry no entries either. */
-  private void sendHeartbeat(Call call) {
+  private FollowerTraffic getTraffic(int nodeId) {
+    return traffic.computeIfAbsent(
+        nodeId, _ -> new FollowerTraffic(host.settings().electionTimeout()));
+  }
+
+  private void sendEntries(Call call, AppendEntriesRequest request) {
+    FollowerTraffic follower = getTraffic(call.nodeId());
+    long sendNanos = System.nanoTime();
+    long term = request.getTerm();
+    InvokeCallback jraftCallback = call.callback();
+    InvokeCallback callback =
+        (response, failure) -> {
+          if (response instanceof AppendEntriesResponse result && result.getSuccess()) {
+            follower.recordAcceptedAppend(term, sendNanos);
+          }
+          jraftCallback.complete(response, failure);
+        };
+    // The callback sends the next entries. It stays on the event loop, which saves a thread
+    // wake-up for each entry, unless it may have to read them from the disk.
+    long lag = request.getCommittedIndex() - request.getPrevLogIndex();
+    sendCall(
+        new Call(call.nodeId(), Boolean.getBoolean("eager") ? request : follower.limitCommitRate(request), callback, call.timeout()),
+        RaftMethod.APPEND_ENTRIES,
+        Lane.LOG,
+        lag <= MAX_CACHED_LAG_ENTRIES ? Runnable::run : host.workers());
+  }
+
+  /** Also sends probes, which have no entries either, but empty data. */
+  private void sendHeartbeat(Call call, AppendEntriesRequest request) {
+    long term = request.getTerm();
+    if (!Boolean.getBoolean("eager") && !request.hasData() && getTraffic(call.nodeId()).isHeartbeatRedundant(term)) {
+      // JRaft only restarts its timer, under a reentrant lock. No lease depends on this response.
+      call.callback()
+          .complete(AppendEntriesResponse.newBuilder().setTerm(term).setSuccess(true).build(), null);
+      return;
+    }
     Executor responseExecutor =
         handleResponse ->
             host.workers()

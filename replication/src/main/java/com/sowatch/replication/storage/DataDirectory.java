@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * identity               format version, cluster id and node id
  * identity.copy          the same, from which a damaged identity is repaired
+ * write-ahead-0, -1      see {@link WriteAheadLog}
  * groups/ID/             see {@link ReplicaStorage}
  * groups/ID.discarded    marks that this node once deleted or set aside data of the group
  * groups/ID.corrupt/     the latest data that failed verification, kept for inspection
@@ -34,6 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class DataDirectory implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final int FORMAT_VERSION = 1;
+  private static final int WRITE_AHEAD_FILE_BYTES = 8 << 20;
 
   /** Closing any descriptor of a file drops the process's POSIX lock, so never open it twice. */
   private static final Set<Path> LOCKED_ROOTS = ConcurrentHashMap.newKeySet();
@@ -41,11 +43,13 @@ public final class DataDirectory implements AutoCloseable {
   private final Path root;
   private final Path groupsDirectory;
   private final FileChannel lockFile;
+  private final WriteAheadLog writeAheadLog;
 
   private DataDirectory(Path root, FileChannel lockFile) {
     this.root = root;
     this.groupsDirectory = root.resolve("groups");
     this.lockFile = lockFile;
+    this.writeAheadLog = new WriteAheadLog(root, WRITE_AHEAD_FILE_BYTES);
   }
 
   /** Creates or locks {@code path}, and refuses one of another format, cluster or node. */
@@ -76,7 +80,7 @@ public final class DataDirectory implements AutoCloseable {
   public ReplicaStorage openReplica(String groupId, long segmentBytes) throws IOException {
     Path directory = groupsDirectory.resolve(groupId);
     try {
-      return ReplicaStorage.open(directory, segmentBytes);
+      return ReplicaStorage.open(directory, writeAheadLog, segmentBytes);
     } catch (CorruptDataException e) {
       LOGGER.error(
           "Group {}: {}. Moving its data to {} and recovering from the other members.",
@@ -84,7 +88,7 @@ public final class DataDirectory implements AutoCloseable {
           e.getMessage(),
           getCorruptDirectory(groupId));
       setDataAside(groupId);
-      return ReplicaStorage.open(directory, segmentBytes);
+      return ReplicaStorage.open(directory, writeAheadLog, segmentBytes);
     }
   }
 
@@ -114,6 +118,7 @@ public final class DataDirectory implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    writeAheadLog.close();
     lockFile.close();
     LOCKED_ROOTS.remove(root);
   }

@@ -1,5 +1,6 @@
 package com.sowatch.replication.storage;
 
+import java.util.List;
 import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -44,7 +45,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
     this.snapshots = snapshots;
   }
 
-  static ReplicaStorage open(Path directory, long segmentBytes) throws IOException {
+  static ReplicaStorage open(Path directory, WriteAheadLog writeAheadLog, long segmentBytes) throws IOException {
     DurableFiles.createDirectories(directory);
     if (Files.exists(directory.resolve(FORK_MARKER_NAME))) {
       throw new CorruptDataException(directory, "the log is of another history than the group's");
@@ -53,7 +54,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
     var incarnationFile = new IncarnationFile(directory.resolve("incarnations"));
     var snapshots = new SnapshotStore(directory.resolve("snapshot"));
     long snapshotIndex = snapshots.open();
-    SegmentLog log = SegmentLog.open(directory.resolve("log"), segmentBytes, System::nanoTime);
+    SegmentLog log = SegmentLog.open(directory.resolve("log"), writeAheadLog, segmentBytes, System::nanoTime);
     var storage = new ReplicaStorage(directory, voteFile, incarnationFile, log, snapshots);
     if (log.getFirstLogIndex() > snapshotIndex + 1) {
       storage.close();
@@ -88,6 +89,11 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
   /** Returns the replica's current term without taking a lock. */
   public long getTerm() {
     return voteFile.getTerm();
+  }
+
+  /** See {@link SegmentLog#stageEntries}. */
+  public void stageEntries(List<LogEntry> entries) {
+    log.stageEntries(entries);
   }
 
   public long getLastLogIndex() {

@@ -47,6 +47,10 @@ final class Segment {
     this.channel = FileChannel.open(file, CREATE, READ, WRITE);
   }
 
+  Path getFile() {
+    return file;
+  }
+
   long getFirstIndex() {
     return firstIndex;
   }
@@ -84,8 +88,8 @@ final class Segment {
     channel.force(false); // A killed process may have left records that are not yet durable.
   }
 
-  /** Appends one batch and syncs it. */
-  void appendRecords(List<byte[]> bodies) throws IOException {
+  /** Encodes the batch that follows the present records. */
+  ByteBuffer encodeBatch(List<byte[]> bodies) {
     long batchIndex = getNextIndex();
     ByteBuffer batch =
         ByteBuffer.allocate(bodies.stream().mapToInt(body -> HEADER_BYTES + body.length).sum());
@@ -95,18 +99,19 @@ final class Segment {
       batch.putInt(0).putInt(body.length).putLong(index++).putLong(batchIndex).put(body);
       batch.putInt(offset, computeChecksum(batch, offset, body.length));
     }
-    batch.flip();
-    try {
-      while (batch.hasRemaining()) {
-        channel.write(batch, (long) getSizeBytes() + batch.position());
-      }
-      channel.force(false);
-    } catch (IOException e) {
-      // After a failed sync, Linux keeps the pages as clean: a restart would take them for durable.
-      channel.truncate(getSizeBytes());
-      throw e;
+    return batch.flip();
+  }
+
+  /** Appends the result of {@link #encodeBatch}, which the write-ahead log has made durable. */
+  void writeBatch(ByteBuffer batch) throws IOException {
+    while (batch.hasRemaining()) {
+      channel.write(batch, (long) getSizeBytes() + batch.position());
     }
-    bodies.forEach(body -> addRecord(body.length));
+    for (int offset = 0; offset < batch.limit(); ) {
+      int bodyBytes = batch.getInt(offset + LENGTH_OFFSET);
+      addRecord(bodyBytes);
+      offset += HEADER_BYTES + bodyBytes;
+    }
   }
 
   /** Returns null if {@code index} has just been truncated. */
@@ -144,7 +149,7 @@ final class Segment {
   }
 
   void close() {
-    IOUtils.closeQuietly(channel); // Every write is already synced.
+    IOUtils.closeQuietly(channel); // The write-ahead log syncs the file through its path.
   }
 
   private synchronized void addRecord(int bodyBytes) {

@@ -1,5 +1,7 @@
 package com.sowatch.replication.storage;
 
+import com.sowatch.replication.storage.WriteAheadFile.WriteRecord;
+import java.nio.ByteBuffer;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -32,6 +34,7 @@ final class SegmentLog implements LogStorage {
   private static final String FILE_PATTERN = "\\d{19}";
 
   private final Path directory;
+  private final WriteAheadLog writeAheadLog;
   private final long segmentBytes;
   private final LongSupplier nanoClock;
   private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
@@ -43,21 +46,28 @@ final class SegmentLog implements LogStorage {
   /** JRaft reads the whole previous entry for its term, on each append and heartbeat. */
   private volatile @Nullable LogEntry lastEntry;
 
+  /** The last index that has been passed to the write-ahead log since the last truncation. */
+  private long stagedIndex;
+
+  private volatile boolean isClosed;
+
   private interface Operation {
     void run() throws IOException;
   }
 
-  private SegmentLog(Path directory, long segmentBytes, LongSupplier nanoClock) {
+  private SegmentLog(Path directory, WriteAheadLog writeAheadLog, long segmentBytes, LongSupplier nanoClock) {
     this.directory = directory;
+    this.writeAheadLog = writeAheadLog;
     this.segmentBytes = segmentBytes;
     this.nanoClock = nanoClock;
   }
 
   /** Opens the log and verifies every record. */
-  static SegmentLog open(Path directory, long segmentBytes, LongSupplier nanoClock)
+  static SegmentLog open(Path directory, WriteAheadLog writeAheadLog, long segmentBytes, LongSupplier nanoClock)
       throws IOException {
     DurableFiles.createDirectories(directory);
-    var log = new SegmentLog(directory, segmentBytes, nanoClock);
+    writeAheadLog.writeCheckpoint();
+    var log = new SegmentLog(directory, writeAheadLog, segmentBytes, nanoClock);
     try (Stream<Path> listing = Files.list(directory)) {
       List<Path> files =
           listing
@@ -144,21 +154,39 @@ final class SegmentLog implements LogStorage {
     return appendEntries(List.of(entry)) == 1;
   }
 
+  /**
+   * Lets the next append to any of the host's logs store {@code entries} with the same sync. They
+   * must be those of the next calls to {@link #appendEntries}.
+   */
+  void stageEntries(List<LogEntry> entries) {
+    // After a failure, JRaft stops appending, and the earlier entries may still be staged.
+    if (isClosed || stagedIndex > getLastLogIndex()) {
+      return;
+    }
+    runOperation(() -> {
+      Segment segment = selectSegment(entries.getFirst().getId().getIndex());
+      ByteBuffer batch =
+          segment.encodeBatch(entries.stream().map(V2Encoder.INSTANCE::encode).toList());
+      writeAheadLog.addWrite(new Append(segment, batch, entries.getLast()));
+      stagedIndex = entries.getLast().getId().getIndex();
+    });
+  }
+
   @Override
   public int appendEntries(List<LogEntry> entries) {
-    Operation append =
-        () -> {
-          selectSegment(entries.getFirst().getId().getIndex())
-              .appendRecords(entries.stream().map(V2Encoder.INSTANCE::encode).toList());
-          lastEntry = entries.getLast();
-          compactedSegments.closeExpired(nanoClock.getAsLong(), mayHaveReader);
-        };
-    return runOperation(append) ? entries.size() : 0;
+    long lastIndex = entries.getLast().getId().getIndex();
+    if (lastIndex > stagedIndex) {
+      stageEntries(entries);
+    }
+    writeAheadLog.commitWrites();
+    compactedSegments.closeExpired(nanoClock.getAsLong(), mayHaveReader);
+    return lastIndex <= Math.min(stagedIndex, getLastLogIndex()) ? entries.size() : 0;
   }
 
   /** Deletes whole segments only. JRaft ignores the older entries that remain. */
   @Override
   public boolean truncatePrefix(long firstIndexKept) {
+    commitStagedEntries();
     return runOperation(() -> {
       for (Segment segment : List.copyOf(segments.values())) {
         if (segment.getNextIndex() <= firstIndexKept) {
@@ -173,8 +201,10 @@ final class SegmentLog implements LogStorage {
 
   @Override
   public boolean truncateSuffix(long lastIndexKept) {
+    commitStagedEntries();
     lastEntry = null;
     return runOperation(() -> {
+      writeAheadLog.writeCheckpoint();
       for (Segment segment : segments.descendingMap().values()) {
         if (segment.getFirstIndex() > lastIndexKept) {
           deleteSegment(segment);
@@ -192,8 +222,15 @@ final class SegmentLog implements LogStorage {
 
   @Override
   public void shutdown() {
+    isClosed = true;
     segments.values().forEach(Segment::close);
     compactedSegments.closeAll();
+  }
+
+  /** A log manager that has failed skips its appends, but still truncates. */
+  private void commitStagedEntries() {
+    writeAheadLog.commitWrites();
+    stagedIndex = 0;
   }
 
   private void loadSegment(Path file, boolean isLast) throws IOException {
@@ -259,5 +296,40 @@ final class SegmentLog implements LogStorage {
 
   private void reportFailure(IOException failure) {
     failureHandler.accept(new IOException("log " + directory + " failed: " + failure));
+  }
+
+  private final class Append implements WriteAheadLog.SegmentWrite {
+    private final Segment segment;
+    private final WriteRecord record;
+    private final LogEntry lastAppendedEntry;
+
+    Append(Segment segment, ByteBuffer batch, LogEntry lastAppendedEntry) {
+      this.segment = segment;
+      this.lastAppendedEntry = lastAppendedEntry;
+      record =
+          new WriteRecord(
+              writeAheadLog.getRelativePath(segment.getFile()), segment.getSizeBytes(), batch);
+    }
+
+    @Override
+    public WriteRecord getRecord() {
+      return record;
+    }
+
+    @Override
+    public boolean isOpen() {
+      return !isClosed;
+    }
+
+    @Override
+    public void writeSegment() throws IOException {
+      segment.writeBatch(record.content());
+      lastEntry = lastAppendedEntry;
+    }
+
+    @Override
+    public void reportFailure(IOException failure) {
+      SegmentLog.this.reportFailure(failure);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package com.sowatch.replication.transport;
 
+import io.netty.handler.flush.FlushConsolidationHandler;
 import com.sowatch.replication.ClusterIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   static final int MAX_QUEUED_BYTES = 64 << 20;
 
+  private static final int MAX_FRAMES_PER_FLUSH = 64;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 1;
 
   /** TCP alone takes minutes to notice a peer that lost power, or to resume after a partition. */
@@ -63,7 +65,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
           }
         });
     var idleTimer = new IdleStateHandler(READ_TIMEOUT_SECONDS, KEEPALIVE_INTERVAL_SECONDS, 0);
-    channel.pipeline().addLast(idleTimer, tls, Frame.createSplitter(), this);
+    // The frames of all groups that one iteration of the loop writes share a record and a packet.
+    var flushes = new FlushConsolidationHandler(MAX_FRAMES_PER_FLUSH, true);
+    channel.pipeline().addLast(idleTimer, tls, flushes, Frame.createSplitter(), this);
   }
 
   /** A new founding id precedes {@code frame} in a keepalive. */

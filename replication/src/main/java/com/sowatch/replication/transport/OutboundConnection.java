@@ -1,6 +1,7 @@
 package com.sowatch.replication.transport;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.concurrent.Future;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.ReplicationException;
@@ -21,16 +22,14 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class OutboundConnection extends Connection {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-  private static final int TIMEOUT_RESOLUTION_MILLIS = 50;
 
-  private record PendingRequest(Transport.Callback callback, long deadlineNanos) {}
+  private record PendingRequest(Transport.Callback callback, Future<?> timer) {}
 
   private final int nodeId;
   private final String greeting;
   private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
   private final ChannelFuture connectFuture;
   private long nextRequestId;
-  private boolean isTimeoutCheckScheduled;
   private boolean wasEstablished;
   private @Nullable String closeReason;
 
@@ -90,8 +89,13 @@ final class OutboundConnection extends Connection {
       Transport.Callback callback,
       Runnable onWritten) {
     long id = nextRequestId++;
-    pendingRequests.put(id, new PendingRequest(callback, deadlineNanos));
-    scheduleTimeoutCheck();
+    // A timer that is cancelled in time never wakes the loop, unlike a periodic check.
+    Future<?> timer =
+        connectFuture
+            .channel()
+            .eventLoop()
+            .schedule(() -> expireRequest(id), deadlineNanos - System.nanoTime(), NANOSECONDS);
+    pendingRequests.put(id, new PendingRequest(callback, timer));
     var frame = new Frame(Frame.Kind.REQUEST, id, name, payload);
     connectFuture.addListener(result -> {
       if (result.isSuccess()) {
@@ -125,6 +129,7 @@ final class OutboundConnection extends Connection {
     if (request == null) {
       return; // It has timed out.
     }
+    request.timer().cancel(false);
     if (frame.kind() == Frame.Kind.RESPONSE) {
       request.callback().onResponse(frame.payload());
     } else {
@@ -142,30 +147,15 @@ final class OutboundConnection extends Connection {
     }
   }
 
-  /** One timer for all requests: a timer for each would cost two heap operations a log entry. */
-  private void scheduleTimeoutCheck() {
-    if (!isTimeoutCheckScheduled && !pendingRequests.isEmpty()) {
-      isTimeoutCheckScheduled = true;
-      connectFuture
-          .channel()
-          .eventLoop()
-          .schedule(this::expireRequests, TIMEOUT_RESOLUTION_MILLIS, MILLISECONDS);
+  private void expireRequest(long id) {
+    PendingRequest request = pendingRequests.remove(id);
+    if (request != null) {
+      failRequest(request, "did not respond within the timeout");
     }
-  }
-
-  private void expireRequests() {
-    isTimeoutCheckScheduled = false;
-    long nowNanos = System.nanoTime();
-    for (var entry : List.copyOf(pendingRequests.entrySet())) {
-      if (nowNanos - entry.getValue().deadlineNanos() >= 0) {
-        pendingRequests.remove(entry.getKey());
-        failRequest(entry.getValue(), "did not respond within the timeout");
-      }
-    }
-    scheduleTimeoutCheck();
   }
 
   private void failRequest(PendingRequest request, String problem) {
+    request.timer().cancel(false);
     request.callback().onFailure(new ReplicationException("node " + nodeId + " " + problem));
   }
 }

@@ -1,5 +1,7 @@
 package com.sowatch.replication.transport;
 
+import java.util.concurrent.Executor;
+import io.netty.channel.EventLoop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -37,7 +39,7 @@ public final class Transport implements AutoCloseable {
   /** Precedes the name of an unknown request in its failure, in every release. */
   public static final String NO_HANDLER_PREFIX = "no handler is registered for ";
 
-  private static final int EVENT_LOOP_COUNT = 2;
+  private static final int EVENT_LOOP_COUNT = Integer.getInteger("loops", 2);
   private static final int MAX_INBOUND_CONNECTIONS = 4096;
 
   /** Receives exactly one outcome of a request, on an event loop. */
@@ -68,6 +70,7 @@ public final class Transport implements AutoCloseable {
           new DefaultThreadFactory("replication-io", true),
           NioIoHandler.newFactory());
   private final ChannelGroup inboundChannels = new DefaultChannelGroup(loops.next());
+  private final EventLoop logLoop = loops.next();
   private final InetSocketAddress localAddress;
 
   /** Listens on the bind address of {@code settings}, and on no other. */
@@ -100,6 +103,11 @@ public final class Transport implements AutoCloseable {
 
   public InetSocketAddress getLocalAddress() {
     return localAddress;
+  }
+
+  /** Returns the event loop that sends the requests of {@link Lane#LOG}. */
+  public Executor getLogLoop() {
+    return logLoop;
   }
 
   public FoundingGuard getFoundingGuard() {
@@ -198,7 +206,7 @@ public final class Transport implements AutoCloseable {
   }
 
   private Link createLink(LinkKey key) {
-    return new Link(settings, guard, key.nodeId, key.lane, loops.next());
+    return new Link(settings, guard, key.nodeId, key.lane, key.lane == Lane.LOG ? logLoop : loops.next());
   }
 
   private CompletableFuture<byte[]> invokeLocalHandler(

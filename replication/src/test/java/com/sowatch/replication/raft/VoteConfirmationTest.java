@@ -49,7 +49,7 @@ class VoteConfirmationTest {
     }
     var gate = new RecoveryGate();
     gate.markRecovered();
-    var host = new HostContext(createSettings(4), transports.get(4), workers, workers);
+    var host = new HostContext(createSettings(4), transports.get(4), workers, workers, null);
     candidate =
         new ReplicaRpcClient(
             host,

@@ -1,5 +1,6 @@
 package com.sowatch.replication.storage;
 
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,11 +30,18 @@ class SegmentLogTest {
   private final Random random = new Random(1);
   private long nextIndex = 1;
   private long nowNanos;
+  private WriteAheadLog writeAheadLog;
   private SegmentLog log;
+
+  @BeforeEach
+  void createWriteAheadLog() {
+    writeAheadLog = new WriteAheadLog(directory, 50_000);
+  }
 
   @AfterEach
   void closeLog() {
     log.shutdown();
+    writeAheadLog.close();
   }
 
   @ParameterizedTest
@@ -146,7 +154,7 @@ class SegmentLogTest {
     if (log != null) {
       log.shutdown();
     }
-    log = SegmentLog.open(directory, segmentBytes, () -> nowNanos);
+    log = SegmentLog.open(directory, writeAheadLog, segmentBytes, () -> nowNanos);
   }
 
   private void appendBatch(int entryCount, int dataBytes) {

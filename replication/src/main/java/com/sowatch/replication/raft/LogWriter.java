@@ -1,0 +1,150 @@
+package com.sowatch.replication.raft;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.sowatch.replication.internal.EventQueue;
+import com.sowatch.replication.internal.JraftInternals;
+import com.sowatch.replication.storage.ReplicaStorage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/**
+ * The one thread that writes the logs of all groups of a host, with one sync for all their pending
+ * entries. See journal/group-commit.md.
+ */
+public final class LogWriter implements AutoCloseable {
+  /** How long a batch waits for the other busy logs. The proposals of one tick span about this. */
+  private static final long MAX_BATCH_DELAY_NANOS = Duration.ofMillis(4).toNanos();
+
+  /** A log is busy for this long after a write. No batch waits for an idle one. */
+  private static final long BUSY_PERIOD_NANOS = Duration.ofMillis(60).toNanos();
+
+  /** Keeps a replica that catches up from delaying the other groups. */
+  private static final int MAX_BATCH_BYTES_PER_LOG = 1 << 20;
+
+  private final Thread thread =
+      Thread.ofPlatform().name("replication-log").daemon().unstarted(this::writeBatches);
+  private volatile boolean isClosed;
+
+  // Guarded by this.
+  private final Set<Log> readyLogs = new LinkedHashSet<>();
+  private final Set<Log> busyLogs = new LinkedHashSet<>();
+  private long batchDeadlineNanos;
+
+  private LogWriter() {}
+
+  public static LogWriter start() {
+    var writer = new LogWriter();
+    writer.thread.start();
+    return writer;
+  }
+
+  /** Serves {@code events}, those of a node's log manager, for as long as JRaft publishes any. */
+  void addLog(EventQueue events, ReplicaStorage storage, Consumer<Throwable> failureHandler) {
+    var log = new Log(events, storage, failureHandler);
+    events.setListener(() -> markReady(log));
+  }
+
+  /** Call after every node has stopped. */
+  @Override
+  public void close() {
+    isClosed = true;
+    LockSupport.unpark(thread);
+  }
+
+  private void markReady(Log log) {
+    synchronized (this) {
+      if (!readyLogs.add(log)) {
+        return;
+      }
+      if (readyLogs.size() == 1) {
+        long nowNanos = System.nanoTime();
+        batchDeadlineNanos = nowNanos + MAX_BATCH_DELAY_NANOS;
+        busyLogs.removeIf(each -> nowNanos - each.writeNanos > BUSY_PERIOD_NANOS);
+      } else if (!readyLogs.containsAll(busyLogs)) {
+        return;
+      }
+    }
+    LockSupport.unpark(thread);
+  }
+
+  private void writeBatches() {
+    while (!isClosed) {
+      long delayNanos = getBatchDelayNanos();
+      if (delayNanos > 0) {
+        LockSupport.parkNanos(delayNanos);
+        continue;
+      }
+      List<Log> logs = takeBatch();
+      logs.forEach(Log::stageEntries);
+      logs.forEach(Log::handleEvents);
+    }
+  }
+
+  private synchronized long getBatchDelayNanos() {
+    if (readyLogs.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    return readyLogs.containsAll(busyLogs) ? 0 : batchDeadlineNanos - System.nanoTime();
+  }
+
+  private synchronized List<Log> takeBatch() {
+    List<Log> logs = List.copyOf(readyLogs);
+    readyLogs.clear();
+    long nowNanos = System.nanoTime();
+    logs.forEach(log -> log.writeNanos = nowNanos);
+    busyLogs.addAll(logs);
+    return logs;
+  }
+
+  private final class Log {
+    private final EventQueue events;
+    private final ReplicaStorage storage;
+    private final Consumer<Throwable> failureHandler;
+    private long writeNanos;
+    private int batchEventCount;
+
+    Log(EventQueue events, ReplicaStorage storage, Consumer<Throwable> failureHandler) {
+      this.events = events;
+      this.storage = storage;
+      this.failureHandler = failureHandler;
+    }
+
+    /** Ends the batch with the first event that is no append, such as a truncation. */
+    void stageEntries() {
+      List<LogEntry> entries = new ArrayList<>();
+      int eventCount = events.getEventCount();
+      long byteCount = 0;
+      batchEventCount = 0;
+      while (batchEventCount < eventCount && byteCount < MAX_BATCH_BYTES_PER_LOG) {
+        List<LogEntry> appended = JraftInternals.getEntries(events.peekEvent(batchEventCount++));
+        if (appended.isEmpty()) {
+          break;
+        }
+        for (LogEntry entry : appended) {
+          entries.add(entry);
+          byteCount += entry.getData() == null ? 0 : entry.getData().remaining();
+        }
+      }
+      try {
+        if (!entries.isEmpty()) {
+          storage.stageEntries(entries);
+        }
+      } catch (RuntimeException | Error e) {
+        failureHandler.accept(e);
+      }
+    }
+
+    /** The first append of a batch commits the staged entries of all its logs. */
+    void handleEvents() {
+      events.handleEvents(batchEventCount, failureHandler);
+      if (events.getEventCount() > 0) {
+        markReady(this);
+      }
+    }
+  }
+}
