@@ -1,5 +1,7 @@
 package com.sowatch.replication.raft;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -76,13 +78,13 @@ final class GroupOperations {
     var _ = members.shareIncarnations(survey.states().keySet());
   }
 
-  void transferLeadership(int nodeId, StateMachine stateMachine) throws InterruptedException {
+  /** {@code drain} starts {@link StateMachine#prepareTransfer}. */
+  void transferLeadership(int nodeId, Supplier<CompletableFuture<?>> drain) throws InterruptedException {
     checkLeader();
     checkTransferTarget(nodeId);
     if (nodeId != selfId) {
       members.prepareToLead(nodeId);
-      stateMachine
-          .prepareTransfer()
+      drain.get()
           .handle((_, _) -> true)
           .completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .join();

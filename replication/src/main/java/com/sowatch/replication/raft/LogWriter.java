@@ -20,7 +20,7 @@ public final class LogWriter implements AutoCloseable {
   /** How long a batch waits for the other busy logs. The proposals of one tick span about this. */
   private static final long MAX_BATCH_DELAY_NANOS = Duration.ofMillis(4).toNanos();
 
-  /** A log is busy for this long after a write. No batch waits for an idle one. */
+  /** A log is busy while its writes are at most this far apart. No batch waits for others. */
   private static final long BUSY_PERIOD_NANOS = Duration.ofMillis(60).toNanos();
 
   /** Keeps a replica that catches up from delaying the other groups. */
@@ -96,8 +96,12 @@ public final class LogWriter implements AutoCloseable {
     List<Log> logs = List.copyOf(readyLogs);
     readyLogs.clear();
     long nowNanos = System.nanoTime();
-    logs.forEach(log -> log.writeNanos = nowNanos);
-    busyLogs.addAll(logs);
+    for (Log log : logs) {
+      if (nowNanos - log.writeNanos <= BUSY_PERIOD_NANOS) {
+        busyLogs.add(log);
+      }
+      log.writeNanos = nowNanos;
+    }
     return logs;
   }
 
@@ -105,7 +109,7 @@ public final class LogWriter implements AutoCloseable {
     private final EventQueue events;
     private final ReplicaStorage storage;
     private final Consumer<Throwable> failureHandler;
-    private long writeNanos;
+    private long writeNanos = System.nanoTime() - 2 * BUSY_PERIOD_NANOS;
     private int batchEventCount;
 
     Log(EventQueue events, ReplicaStorage storage, Consumer<Throwable> failureHandler) {

@@ -40,6 +40,10 @@ final class PreVoteFilter {
     successorId = nodeId;
   }
 
+  int getSuccessorId() {
+    return successorId;
+  }
+
   boolean isSuccessor() {
     return successorId == selfId;
   }

@@ -53,6 +53,7 @@ public final class RaftReplica implements Replica {
   private final Quarantine quarantine;
   private final Snapshots snapshots;
   private final ApplyAdapter applier;
+  private final ReplicaRpcClient rpcClient;
   private final ForkDetector forks;
   private final Recovery recovery;
   private final GroupOperations operations;
@@ -92,6 +93,7 @@ public final class RaftReplica implements Replica {
     backoff = new ElectionBackoff(timeout, node::setVoteTimeout);
     quarantine = new Quarantine(node, host.workers());
     snapshots = new Snapshots(host, node, storage.getSnapshots(), quarantine);
+    rpcClient = new ReplicaRpcClient(host, gate, preVotes, backoff, snapshots, members);
     forks = new ForkDetector(node, storage, members);
     applier =
         new ApplyAdapter(host, node, stateMachine, snapshots, quarantine, this::checkFollowers);
@@ -114,7 +116,6 @@ public final class RaftReplica implements Replica {
    */
   public void start(boolean mayCreateGroup) {
     boolean isFounder = mayCreateGroup && initialMemberIds.contains(host.settings().nodeId());
-    var rpcClient = new ReplicaRpcClient(host, gate, preVotes, backoff, snapshots, members);
     if (!node.start(isFounder ? initialMemberIds : Set.of(), applier, rpcClient, failure -> quarantine.enter("JRaft failed", failure))) {
       stop();
       throw new ReplicationException(
@@ -216,7 +217,9 @@ public final class RaftReplica implements Replica {
 
   @Override
   public CompletableFuture<Void> transferLeadership(int nodeId) {
-    return runOperation(() -> operations.transferLeadership(nodeId, stateMachine));
+    return runOperation(() -> operations.transferLeadership(nodeId, () -> {
+ rpcClient.suspendDeferral();
+ return stateMachine.prepareTransfer(); }));
   }
 
   @Override

@@ -31,6 +31,8 @@ final class ReplicaRpcClient implements RpcClient {
   /** Within this distance of the commit index, a follower's next entries are still cached. */
   private static final int MAX_CACHED_LAG_ENTRIES = 16;
 
+  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
+
   private final HostContext host;
   private final RecoveryGate gate;
   private final PreVoteFilter preVotes;
@@ -38,7 +40,7 @@ final class ReplicaRpcClient implements RpcClient {
   private final Snapshots snapshots;
   private final MemberClient members;
   private final VoteConfirmation votes = new VoteConfirmation();
-  private final Map<Integer, FollowerTraffic> traffic = new ConcurrentHashMap<>();
+  private final AppendScheduler appends;
 
   /** JRaft sets this while the node starts, before it sends any request. */
   private volatile @Nullable ReplicatorGroup replicators;
@@ -58,6 +60,12 @@ final class ReplicaRpcClient implements RpcClient {
     this.preVotes = preVotes;
     this.backoff = backoff;
     this.snapshots = snapshots;
+    appends =
+        new AppendScheduler(
+            host.settings().electionTimeout(),
+            () -> preVotes.getSuccessorId(),
+            this::sendEntries,
+            System::nanoTime);
   }
 
   @Override
@@ -75,7 +83,7 @@ final class ReplicaRpcClient implements RpcClient {
       switch (request) {
         case AppendEntriesRequest append when append.getEntriesCount() == 0 ->
             sendHeartbeat(call, append);
-        case AppendEntriesRequest append -> sendEntries(call, append);
+        case AppendEntriesRequest append -> appends.sendEntries(call.nodeId(), append, callback);
         case RequestVoteRequest vote -> {
           gate.checkRecovered();
           if (vote.getPreVote()) {
@@ -128,37 +136,28 @@ final class ReplicaRpcClient implements RpcClient {
   @Override
   public void shutdown() {}
 
-  private FollowerTraffic getTraffic(int nodeId) {
-    return traffic.computeIfAbsent(
-        nodeId, _ -> new FollowerTraffic(host.settings().electionTimeout()));
+  /** Lets a follower that is about to lead have every entry at once. */
+  void suspendDeferral() {
+    appends.suspendDeferral();
   }
 
-  private void sendEntries(Call call, AppendEntriesRequest request) {
-    FollowerTraffic follower = getTraffic(call.nodeId());
-    long sendNanos = System.nanoTime();
-    long term = request.getTerm();
-    InvokeCallback jraftCallback = call.callback();
-    InvokeCallback callback =
-        (response, failure) -> {
-          if (response instanceof AppendEntriesResponse result && result.getSuccess()) {
-            follower.recordAcceptedAppend(term, sendNanos);
-          }
-          jraftCallback.complete(response, failure);
-        };
-    // The callback sends the next entries. It stays on the event loop, which saves a thread
-    // wake-up for each entry, unless it may have to read them from the disk.
-    long lag = request.getCommittedIndex() - request.getPrevLogIndex();
-    sendCall(
-        new Call(call.nodeId(), Boolean.getBoolean("eager") ? request : follower.limitCommitRate(request), callback, call.timeout()),
-        RaftMethod.APPEND_ENTRIES,
-        Lane.LOG,
-        lag <= MAX_CACHED_LAG_ENTRIES ? Runnable::run : host.workers());
+  private void sendEntries(
+      int nodeId, AppendEntriesRequest request, long lagEntryCount, InvokeCallback callback) {
+    // The callback sends the next entries. It stays on the event loop, which saves a thread wake-up
+    // for each entry, unless it may have to read them from the disk.
+    Executor executor = lagEntryCount <= MAX_CACHED_LAG_ENTRIES ? Runnable::run : host.workers();
+    try {
+      var call = new Call(nodeId, request, callback, APPEND_TIMEOUT);
+      sendCall(call, RaftMethod.APPEND_ENTRIES, Lane.LOG, executor);
+    } catch (ReplicationException e) {
+      host.workers().execute(() -> callback.complete(null, e));
+    }
   }
 
   /** Also sends probes, which have no entries either, but empty data. */
   private void sendHeartbeat(Call call, AppendEntriesRequest request) {
     long term = request.getTerm();
-    if (!Boolean.getBoolean("eager") && !request.hasData() && getTraffic(call.nodeId()).isHeartbeatRedundant(term)) {
+    if (appends.replaceHeartbeat(call.nodeId(), term) && !request.hasData()) {
       // JRaft only restarts its timer, under a reentrant lock. No lease depends on this response.
       call.callback()
           .complete(AppendEntriesResponse.newBuilder().setTerm(term).setSuccess(true).build(), null);

@@ -54,6 +54,7 @@ final class BenchmarkNode {
       if (Placement.getMemberIds(index).contains(nodeId)) {
         var group = new Group(index, index < shardCount);
         group.replica = host.startGroup("group-" + index, Placement.getMemberIds(index), group);
+        group.replica.setSuccessor(Placement.getSuccessorId(index));
         groups.add(group);
       }
     }

@@ -14,8 +14,11 @@ final class Placement {
 
   /** The first two groups of a leader share no follower, which is the worst case for coalescing. */
   static Set<Integer> getMemberIds(int groupIndex) {
-    int leaderId = getLeaderId(groupIndex);
-    int offset = groupIndex / NODE_COUNT % 2 == 0 ? 1 : 4;
-    return Set.of(leaderId, (leaderId + offset) % NODE_COUNT, (leaderId + offset + 1) % NODE_COUNT);
+    int successorId = getSuccessorId(groupIndex);
+    return Set.of(getLeaderId(groupIndex), successorId, (successorId + 1) % NODE_COUNT);
+  }
+
+  static int getSuccessorId(int groupIndex) {
+    return (groupIndex + (groupIndex / NODE_COUNT % 2 == 0 ? 1 : 4)) % NODE_COUNT;
   }
 }
