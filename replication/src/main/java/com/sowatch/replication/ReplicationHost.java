@@ -1,8 +1,8 @@
 package com.sowatch.replication;
 
-import com.sowatch.replication.raft.LogWriter;
 import com.sowatch.replication.raft.HostContext;
 import com.sowatch.replication.raft.JraftRuntime;
+import com.sowatch.replication.raft.LogWriter;
 import com.sowatch.replication.raft.RaftReplica;
 import com.sowatch.replication.raft.RaftRequestRouter;
 import com.sowatch.replication.storage.DataDirectory;

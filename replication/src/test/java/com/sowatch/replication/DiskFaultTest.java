@@ -1,5 +1,6 @@
 package com.sowatch.replication;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -98,7 +99,7 @@ class DiskFaultTest extends ClusterFixture {
 
   /** Opening a named pipe blocks like a hung disk, and JRaft writes a vote under its lock. */
   @Test
-  void statusDoesNotWaitForHungWrite() throws Exception {
+  void statusAndMessengerDoNotWaitForHungWrite() throws Exception {
     cluster.startNodes(1, 2, 3);
     cluster.commitEntries(1);
     cluster.moveLeadership(1);
@@ -114,6 +115,15 @@ class DiskFaultTest extends ClusterFixture {
               assertTimeoutPreemptively(Duration.ofSeconds(5), () -> cluster.getStatus(2))
                   .memberIds())
           .containsExactly(1, 2, 3);
+      // The leader's heartbeats need that lock, and must not block the event loop meanwhile.
+      cluster
+          .getNode(2)
+          .host()
+          .getMessenger()
+          .registerHandler("echo", (_, bytes) -> completedFuture(bytes));
+      Messenger sender = cluster.getNode(3).host().getMessenger();
+      assertThat(sender.sendRequest(2, "echo", new byte[1], Duration.ofSeconds(3)).join())
+          .hasSize(1);
     } finally {
       try (var _ = FileChannel.open(voteFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
         cluster.stopNodes(2);

@@ -16,8 +16,8 @@ import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.Queue;
-import java.util.function.Consumer;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.apache.commons.lang3.ClassUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.reflect.FieldUtils;
@@ -50,7 +50,8 @@ public final class EventQueue {
 
   private record Signal(Runnable listener) implements WaitStrategy {
     @Override
-    public long waitFor(long sequence, Sequence cursor, Sequence dependent, SequenceBarrier barrier) {
+    public long waitFor(
+        long sequence, Sequence cursor, Sequence dependent, SequenceBarrier barrier) {
       throw new UnsupportedOperationException("the disruptor's thread has ended");
     }
 

@@ -1,27 +1,25 @@
 package com.sowatch.replication.internal;
 
-import com.alipay.sofa.jraft.core.ReadOnlyServiceImpl;
-import com.alipay.sofa.jraft.ReadOnlyService;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.locks.Lock;
-import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.lmax.disruptor.dsl.Disruptor;
 import static java.lang.invoke.MethodType.methodType;
 
 import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.ReadOnlyService;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.ReadOnlyServiceImpl;
 import com.alipay.sofa.jraft.core.Replicator;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.Utils;
+import com.lmax.disruptor.dsl.Disruptor;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -29,14 +27,17 @@ import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.UnaryOperator;
 import org.apache.commons.lang3.function.Failable;
 
 /**
- * With {@link EventQueue}, the only class that uses non-public members of JRaft. It resolves each by name and type when it
- * is initialized, so an incompatible JRaft fails the start, not a later recovery.
+ * With {@link EventQueue}, the only class that uses non-public members of JRaft. It resolves each
+ * by name and type when it is initialized, so an incompatible JRaft fails the start, not a later
+ * recovery.
  */
 public final class JraftInternals {
   private static final VarHandle FSM_CALLER =
@@ -87,7 +88,8 @@ public final class JraftInternals {
   private static final VarHandle READ_SERVICE =
       findField(NodeImpl.class, "readOnlyService", ReadOnlyService.class);
   private static final VarHandle READ_SCANNER =
-      findField(ReadOnlyServiceImpl.class, "scheduledExecutorService", ScheduledExecutorService.class);
+      findField(
+          ReadOnlyServiceImpl.class, "scheduledExecutorService", ScheduledExecutorService.class);
 
   private JraftInternals() {}
 
@@ -100,7 +102,9 @@ public final class JraftInternals {
     return (Lock) WRITE_LOCK.get(node);
   }
 
-  /** Ends the thread that polls for reads through {@link NodeImpl#readIndex}, which nothing calls. */
+  /**
+   * Ends the thread that polls for reads through {@link NodeImpl#readIndex}, which nothing calls.
+   */
   public static void stopReadScanner(NodeImpl node) {
     var service = (ReadOnlyServiceImpl) READ_SERVICE.get(node);
     ((ScheduledExecutorService) READ_SCANNER.get(service)).shutdown();

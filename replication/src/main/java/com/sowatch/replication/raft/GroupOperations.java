@@ -1,7 +1,5 @@
 package com.sowatch.replication.raft;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -78,13 +76,13 @@ final class GroupOperations {
     var _ = members.shareIncarnations(survey.states().keySet());
   }
 
-  /** {@code drain} starts {@link StateMachine#prepareTransfer}. */
-  void transferLeadership(int nodeId, Supplier<CompletableFuture<?>> drain) throws InterruptedException {
+  void transferLeadership(int nodeId, StateMachine stateMachine) throws InterruptedException {
     checkLeader();
     checkTransferTarget(nodeId);
     if (nodeId != selfId) {
       members.prepareToLead(nodeId);
-      drain.get()
+      stateMachine
+          .prepareTransfer()
           .handle((_, _) -> true)
           .completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .join();

@@ -12,4 +12,8 @@ import java.util.concurrent.ExecutorService;
  * @param snapshotWriter has one thread, so that snapshots do not compete for the disk
  */
 public record HostContext(
-    HostSettings settings, Transport transport, ExecutorService workers, Executor snapshotWriter, LogWriter logWriter) {}
+    HostSettings settings,
+    Transport transport,
+    ExecutorService workers,
+    Executor snapshotWriter,
+    LogWriter logWriter) {}

@@ -1,6 +1,5 @@
 package com.sowatch.replication.raft;
 
-import java.util.function.Consumer;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.StateMachine;
 import com.alipay.sofa.jraft.Status;
@@ -18,10 +17,14 @@ import com.sowatch.replication.storage.ReplicaStorage;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Consumer;
 
 /** Configures a JRaft node, and exposes the state that its public API does not. */
 final class JraftNode {
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 4;
+  private static final int MAX_LOCK_WAIT_MILLIS = 5;
 
   private final NodeImpl node;
   private final HostContext host;
@@ -38,7 +41,11 @@ final class JraftNode {
   }
 
   /** Restores the snapshot and starts the timers. JRaft logs the cause if it returns false. */
-  boolean start(Set<Integer> initialMemberIds, StateMachine fsm, ReplicaRpcClient rpcClient, Consumer<Throwable> failureHandler) {
+  boolean start(
+      Set<Integer> initialMemberIds,
+      StateMachine fsm,
+      ReplicaRpcClient rpcClient,
+      Consumer<Throwable> failureHandler) {
     int timeoutMillis = Math.toIntExact(host.settings().electionTimeout().toMillis());
     NodeOptions options = new TransportRpcFactory.ReplicaOptions(rpcClient);
     options.setFsm(fsm);
@@ -148,6 +155,21 @@ final class JraftNode {
 
   void setVoteTimeout(Duration timeout) {
     JraftInternals.setVoteTimeout(node, Math.toIntExact(timeout.toMillis()));
+  }
+
+  /** Returns whether another thread holds the node's lock for longer than a computation takes. */
+  boolean isLockHeld() {
+    Lock lock = JraftInternals.getWriteLock(node);
+    try {
+      if (!lock.tryLock(MAX_LOCK_WAIT_MILLIS, TimeUnit.MILLISECONDS)) {
+        return true;
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return true;
+    }
+    lock.unlock();
+    return false;
   }
 
   boolean isFollower() {

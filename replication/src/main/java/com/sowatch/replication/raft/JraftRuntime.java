@@ -1,7 +1,7 @@
 package com.sowatch.replication.raft;
 
-import com.sowatch.replication.internal.EventQueue;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.sowatch.replication.internal.EventQueue;
 import com.sowatch.replication.internal.JraftInternals;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;

@@ -40,10 +40,6 @@ final class PreVoteFilter {
     successorId = nodeId;
   }
 
-  int getSuccessorId() {
-    return successorId;
-  }
-
   boolean isSuccessor() {
     return successorId == selfId;
   }

@@ -40,7 +40,7 @@ final class ProposalDispatcher {
 
   private void scheduleDispatch() {
     host.transport()
-        .getLogLoop()
+        .getRaftLoop()
         .execute(() -> {
           if (nodeLock.tryLock()) {
             dispatchAndUnlock();

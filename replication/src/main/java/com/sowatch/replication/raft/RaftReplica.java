@@ -53,7 +53,6 @@ public final class RaftReplica implements Replica {
   private final Quarantine quarantine;
   private final Snapshots snapshots;
   private final ApplyAdapter applier;
-  private final ReplicaRpcClient rpcClient;
   private final ForkDetector forks;
   private final Recovery recovery;
   private final GroupOperations operations;
@@ -93,7 +92,6 @@ public final class RaftReplica implements Replica {
     backoff = new ElectionBackoff(timeout, node::setVoteTimeout);
     quarantine = new Quarantine(node, host.workers());
     snapshots = new Snapshots(host, node, storage.getSnapshots(), quarantine);
-    rpcClient = new ReplicaRpcClient(host, gate, preVotes, backoff, snapshots, members);
     forks = new ForkDetector(node, storage, members);
     applier =
         new ApplyAdapter(host, node, stateMachine, snapshots, quarantine, this::checkFollowers);
@@ -116,7 +114,12 @@ public final class RaftReplica implements Replica {
    */
   public void start(boolean mayCreateGroup) {
     boolean isFounder = mayCreateGroup && initialMemberIds.contains(host.settings().nodeId());
-    if (!node.start(isFounder ? initialMemberIds : Set.of(), applier, rpcClient, failure -> quarantine.enter("JRaft failed", failure))) {
+    var rpcClient = new ReplicaRpcClient(host, gate, preVotes, backoff, snapshots, members);
+    if (!node.start(
+        isFounder ? initialMemberIds : Set.of(),
+        applier,
+        rpcClient,
+        failure -> quarantine.enter("JRaft failed", failure))) {
       stop();
       throw new ReplicationException(
           "cannot start group " + groupId + ": " + quarantine.getReason());
@@ -217,9 +220,7 @@ public final class RaftReplica implements Replica {
 
   @Override
   public CompletableFuture<Void> transferLeadership(int nodeId) {
-    return runOperation(() -> operations.transferLeadership(nodeId, () -> {
- rpcClient.suspendDeferral();
- return stateMachine.prepareTransfer(); }));
+    return runOperation(() -> operations.transferLeadership(nodeId, stateMachine));
   }
 
   @Override
@@ -339,6 +340,10 @@ public final class RaftReplica implements Replica {
 
   long getTerm() {
     return node.getTerm();
+  }
+
+  boolean isLockHeld() {
+    return node.isLockHeld();
   }
 
   void recordLeaderContact(int leaderId, long term) {

@@ -86,12 +86,10 @@ public final class RaftRequestRouter {
         () ->
             invokeJraft(
                 replica, done -> replica.getNode().handleAppendEntriesRequest(trimmed, done));
-    // A new term is synced to disk before the call returns; entries are only queued.
+    // A new term is synced to disk under the node's lock; entries are only queued.
+    boolean mayBlock = request.getTerm() > replica.getTerm() || replica.isLockHeld();
     return recheckSender(
-        replica,
-        senderId,
-        request,
-        request.getTerm() > replica.getTerm() ? runBlocking(handler) : handler.get());
+        replica, senderId, request, mayBlock ? runBlocking(handler) : handler.get());
   }
 
   private CompletableFuture<byte[]> handleRequestVote(int senderId, RequestVoteRequest request) {

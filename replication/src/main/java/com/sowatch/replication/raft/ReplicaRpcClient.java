@@ -1,8 +1,5 @@
 package com.sowatch.replication.raft;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.option.RpcOptions;
@@ -10,6 +7,7 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -21,8 +19,10 @@ import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.transport.Lane;
 import com.sowatch.replication.transport.Transport;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +31,6 @@ final class ReplicaRpcClient implements RpcClient {
   /** Within this distance of the commit index, a follower's next entries are still cached. */
   private static final int MAX_CACHED_LAG_ENTRIES = 16;
 
-  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
-
   private final HostContext host;
   private final RecoveryGate gate;
   private final PreVoteFilter preVotes;
@@ -40,7 +38,7 @@ final class ReplicaRpcClient implements RpcClient {
   private final Snapshots snapshots;
   private final MemberClient members;
   private final VoteConfirmation votes = new VoteConfirmation();
-  private final AppendScheduler appends;
+  private final Map<Integer, FollowerTraffic> traffic = new ConcurrentHashMap<>();
 
   /** JRaft sets this while the node starts, before it sends any request. */
   private volatile @Nullable ReplicatorGroup replicators;
@@ -60,12 +58,6 @@ final class ReplicaRpcClient implements RpcClient {
     this.preVotes = preVotes;
     this.backoff = backoff;
     this.snapshots = snapshots;
-    appends =
-        new AppendScheduler(
-            host.settings().electionTimeout(),
-            () -> preVotes.getSuccessorId(),
-            this::sendEntries,
-            System::nanoTime);
   }
 
   @Override
@@ -83,7 +75,7 @@ final class ReplicaRpcClient implements RpcClient {
       switch (request) {
         case AppendEntriesRequest append when append.getEntriesCount() == 0 ->
             sendHeartbeat(call, append);
-        case AppendEntriesRequest append -> appends.sendEntries(call.nodeId(), append, callback);
+        case AppendEntriesRequest append -> sendEntries(call, append);
         case RequestVoteRequest vote -> {
           gate.checkRecovered();
           if (vote.getPreVote()) {
@@ -136,31 +128,41 @@ final class ReplicaRpcClient implements RpcClient {
   @Override
   public void shutdown() {}
 
-  /** Lets a follower that is about to lead have every entry at once. */
-  void suspendDeferral() {
-    appends.suspendDeferral();
+  private FollowerTraffic getTraffic(int nodeId) {
+    return traffic.computeIfAbsent(
+        nodeId, _ -> new FollowerTraffic(host.settings().electionTimeout()));
   }
 
-  private void sendEntries(
-      int nodeId, AppendEntriesRequest request, long lagEntryCount, InvokeCallback callback) {
-    // The callback sends the next entries. It stays on the event loop, which saves a thread wake-up
-    // for each entry, unless it may have to read them from the disk.
-    Executor executor = lagEntryCount <= MAX_CACHED_LAG_ENTRIES ? Runnable::run : host.workers();
-    try {
-      var call = new Call(nodeId, request, callback, APPEND_TIMEOUT);
-      sendCall(call, RaftMethod.APPEND_ENTRIES, Lane.LOG, executor);
-    } catch (ReplicationException e) {
-      host.workers().execute(() -> callback.complete(null, e));
-    }
+  private void sendEntries(Call call, AppendEntriesRequest request) {
+    FollowerTraffic follower = getTraffic(call.nodeId());
+    long sendNanos = System.nanoTime();
+    long term = request.getTerm();
+    InvokeCallback jraftCallback = call.callback();
+    InvokeCallback callback =
+        (response, failure) -> {
+          if (response instanceof AppendEntriesResponse result && result.getSuccess()) {
+            follower.recordAcceptedAppend(term, sendNanos);
+          }
+          jraftCallback.complete(response, failure);
+        };
+    // The callback sends the next entries. It stays on the event loop, which saves a thread
+    // wake-up for each entry, unless it may have to read them from the disk.
+    long lag = request.getCommittedIndex() - request.getPrevLogIndex();
+    sendCall(
+        new Call(call.nodeId(), follower.limitCommitRate(request), callback, call.timeout()),
+        RaftMethod.APPEND_ENTRIES,
+        Lane.LOG,
+        lag <= MAX_CACHED_LAG_ENTRIES ? Runnable::run : host.workers());
   }
 
   /** Also sends probes, which have no entries either, but empty data. */
   private void sendHeartbeat(Call call, AppendEntriesRequest request) {
     long term = request.getTerm();
-    if (appends.replaceHeartbeat(call.nodeId(), term) && !request.hasData()) {
+    if (!request.hasData() && getTraffic(call.nodeId()).isHeartbeatRedundant(term)) {
       // JRaft only restarts its timer, under a reentrant lock. No lease depends on this response.
       call.callback()
-          .complete(AppendEntriesResponse.newBuilder().setTerm(term).setSuccess(true).build(), null);
+          .complete(
+              AppendEntriesResponse.newBuilder().setTerm(term).setSuccess(true).build(), null);
       return;
     }
     Executor responseExecutor =

@@ -1,6 +1,5 @@
 package com.sowatch.replication.storage;
 
-import java.util.List;
 import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -14,6 +13,7 @@ import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -45,7 +45,8 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
     this.snapshots = snapshots;
   }
 
-  static ReplicaStorage open(Path directory, WriteAheadLog writeAheadLog, long segmentBytes) throws IOException {
+  static ReplicaStorage open(Path directory, WriteAheadLog writeAheadLog, long segmentBytes)
+      throws IOException {
     DurableFiles.createDirectories(directory);
     if (Files.exists(directory.resolve(FORK_MARKER_NAME))) {
       throw new CorruptDataException(directory, "the log is of another history than the group's");
@@ -54,7 +55,8 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
     var incarnationFile = new IncarnationFile(directory.resolve("incarnations"));
     var snapshots = new SnapshotStore(directory.resolve("snapshot"));
     long snapshotIndex = snapshots.open();
-    SegmentLog log = SegmentLog.open(directory.resolve("log"), writeAheadLog, segmentBytes, System::nanoTime);
+    SegmentLog log =
+        SegmentLog.open(directory.resolve("log"), writeAheadLog, segmentBytes, System::nanoTime);
     var storage = new ReplicaStorage(directory, voteFile, incarnationFile, log, snapshots);
     if (log.getFirstLogIndex() > snapshotIndex + 1) {
       storage.close();

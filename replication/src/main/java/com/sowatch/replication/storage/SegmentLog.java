@@ -1,7 +1,5 @@
 package com.sowatch.replication.storage;
 
-import com.sowatch.replication.storage.WriteAheadFile.WriteRecord;
-import java.nio.ByteBuffer;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -10,7 +8,9 @@ import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import com.sowatch.replication.storage.WriteAheadFile.WriteRecord;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +55,8 @@ final class SegmentLog implements LogStorage {
     void run() throws IOException;
   }
 
-  private SegmentLog(Path directory, WriteAheadLog writeAheadLog, long segmentBytes, LongSupplier nanoClock) {
+  private SegmentLog(
+      Path directory, WriteAheadLog writeAheadLog, long segmentBytes, LongSupplier nanoClock) {
     this.directory = directory;
     this.writeAheadLog = writeAheadLog;
     this.segmentBytes = segmentBytes;
@@ -63,7 +64,8 @@ final class SegmentLog implements LogStorage {
   }
 
   /** Opens the log and verifies every record. */
-  static SegmentLog open(Path directory, WriteAheadLog writeAheadLog, long segmentBytes, LongSupplier nanoClock)
+  static SegmentLog open(
+      Path directory, WriteAheadLog writeAheadLog, long segmentBytes, LongSupplier nanoClock)
       throws IOException {
     DurableFiles.createDirectories(directory);
     writeAheadLog.writeCheckpoint();

@@ -71,7 +71,8 @@ final class WriteAheadFile {
   /** Returns the records of the latest pass. */
   List<WriteRecord> readRecords() throws IOException {
     List<WriteRecord> records = new ArrayList<>();
-    ByteBuffer content = ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+    ByteBuffer content =
+        ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
     if (!isValidBlock(content, 0)) {
       if (content.hasRemaining()) {
         LOGGER.warn("{}: ignoring the file, whose first block is torn or damaged", file);
@@ -87,12 +88,14 @@ final class WriteAheadFile {
       }
       if (offset > expectedOffset) {
         LOGGER.error(
-            "{} is damaged at offset {}. Replicas that lack entries recover from the other members.",
+            "{} is damaged at offset {}. Replicas that lack entries recover from the other"
+                + " members.",
             file,
             expectedOffset);
       }
       int endOffset = offset + PASS_ID_OFFSET + content.getInt(offset + LENGTH_OFFSET);
-      decodeRecords(content.duplicate().position(offset + BLOCK_HEADER_BYTES).limit(endOffset), records);
+      decodeRecords(
+          content.duplicate().position(offset + BLOCK_HEADER_BYTES).limit(endOffset), records);
       expectedOffset = roundUpToPage(endOffset);
     }
     return records;
@@ -156,7 +159,8 @@ final class WriteAheadFile {
     return length >= Long.BYTES
         && length <= content.limit() - offset - PASS_ID_OFFSET
         && content.getInt(offset)
-            == DurableFiles.computeChecksum(content, offset + LENGTH_OFFSET, Integer.BYTES + length);
+            == DurableFiles.computeChecksum(
+                content, offset + LENGTH_OFFSET, Integer.BYTES + length);
   }
 
   private static int roundUpToPage(int byteCount) {

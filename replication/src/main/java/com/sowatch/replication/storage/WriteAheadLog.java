@@ -166,7 +166,8 @@ final class WriteAheadLog {
           }
         };
     previousFileSync =
-        CompletableFuture.runAsync(sync, Thread.ofPlatform().name("replication-sync").daemon()::start);
+        CompletableFuture.runAsync(
+            sync, Thread.ofPlatform().name("replication-sync").daemon()::start);
   }
 
   private void awaitPreviousFileSync() throws IOException {

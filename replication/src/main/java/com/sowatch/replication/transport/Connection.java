@@ -1,17 +1,18 @@
 package com.sowatch.replication.transport;
 
-import io.netty.handler.flush.FlushConsolidationHandler;
 import com.sowatch.replication.ClusterIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.security.PublicKey;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +30,18 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final ClusterIdentity identity;
   private final FoundingGuard guard;
+  private final Executor handshakeExecutor;
   private volatile String sentFoundingId = "";
   private String peerFoundingId = "";
   private @Nullable PublicKey peerKey;
 
-  Connection(ClusterIdentity identity, FoundingGuard guard) {
-    this.identity = identity;
-    this.guard = guard;
+  /** What all connections of a node share. */
+  record Context(ClusterIdentity identity, FoundingGuard guard, Executor handshakeExecutor) {}
+
+  Connection(Context context) {
+    identity = context.identity();
+    guard = context.guard();
+    handshakeExecutor = context.handshakeExecutor();
   }
 
   /** Returns the text that the peer's hello must have. */
@@ -55,7 +61,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     engine.setUseClientMode(isClient);
     engine.setNeedClientAuth(!isClient);
     engine.setEnabledProtocols(new String[] {"TLSv1.3"});
-    var tls = new SslHandler(engine);
+    var tls = new SslHandler(engine, handshakeExecutor);
     tls.setCloseNotifyFlushTimeoutMillis(100);
     tls.handshakeFuture()
         .addListener(result -> {

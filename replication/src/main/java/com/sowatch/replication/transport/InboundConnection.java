@@ -1,6 +1,5 @@
 package com.sowatch.replication.transport;
 
-import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.Messenger;
 import com.sowatch.replication.ReplicationException;
 import io.netty.channel.Channel;
@@ -19,12 +18,8 @@ final class InboundConnection extends Connection {
   private final Map<String, Messenger.Handler> handlers;
   private int senderId = UNKNOWN_SENDER;
 
-  InboundConnection(
-      ClusterIdentity identity,
-      FoundingGuard guard,
-      String greeting,
-      Map<String, Messenger.Handler> handlers) {
-    super(identity, guard);
+  InboundConnection(Context context, String greeting, Map<String, Messenger.Handler> handlers) {
+    super(context);
     this.greeting = greeting;
     this.handlers = handlers;
   }

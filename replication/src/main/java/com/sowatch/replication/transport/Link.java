@@ -24,7 +24,7 @@ final class Link {
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
   private final HostSettings settings;
-  private final FoundingGuard guard;
+  private final Connection.Context context;
   private final int nodeId;
   private final Lane lane;
   private final EventLoop loop;
@@ -38,8 +38,8 @@ final class Link {
   private long nextAddressCheckNanos = System.nanoTime();
   private @Nullable Long relocationNanos;
 
-  Link(HostSettings settings, FoundingGuard guard, int nodeId, Lane lane, EventLoop loop) {
-    this.guard = guard;
+  Link(HostSettings settings, Connection.Context context, int nodeId, Lane lane, EventLoop loop) {
+    this.context = context;
     this.settings = settings;
     this.nodeId = nodeId;
     this.lane = lane;
@@ -97,7 +97,7 @@ final class Link {
     nextConnectNanos = nowNanos + RECONNECT_INTERVAL_NANOS;
     String greeting = Frame.formatGreeting(settings.clusterId(), nodeId);
     var hello = new Frame(Frame.Kind.HELLO, settings.nodeId(), greeting);
-    connection = new OutboundConnection(loop, settings.identity(), guard, address, nodeId, hello);
+    connection = new OutboundConnection(loop, context, address, nodeId, hello);
     connectedAddress = address;
     relocationNanos = null;
     return connection;

@@ -1,9 +1,7 @@
 package com.sowatch.replication.transport;
 
-import java.util.concurrent.Future;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.ReplicationException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -16,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** The connecting end of one connection, and its pending requests. Confined to its event loop. */
@@ -34,13 +33,8 @@ final class OutboundConnection extends Connection {
   private @Nullable String closeReason;
 
   OutboundConnection(
-      EventLoop loop,
-      ClusterIdentity identity,
-      FoundingGuard guard,
-      InetSocketAddress address,
-      int nodeId,
-      Frame hello) {
-    super(identity, guard);
+      EventLoop loop, Context context, InetSocketAddress address, int nodeId, Frame hello) {
+    super(context);
     this.nodeId = nodeId;
     this.greeting = hello.text();
     connectFuture =

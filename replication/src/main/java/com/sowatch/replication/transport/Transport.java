@@ -1,7 +1,5 @@
 package com.sowatch.replication.transport;
 
-import java.util.concurrent.Executor;
-import io.netty.channel.EventLoop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,7 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
+import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
@@ -27,9 +25,13 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -39,7 +41,6 @@ public final class Transport implements AutoCloseable {
   /** Precedes the name of an unknown request in its failure, in every release. */
   public static final String NO_HANDLER_PREFIX = "no handler is registered for ";
 
-  private static final int EVENT_LOOP_COUNT = Integer.getInteger("loops", 2);
   private static final int MAX_INBOUND_CONNECTIONS = 4096;
 
   /** Receives exactly one outcome of a request, on an event loop. */
@@ -64,23 +65,30 @@ public final class Transport implements AutoCloseable {
   private final FoundingGuard guard = new FoundingGuard();
   private final Map<String, Messenger.Handler> handlers = new ConcurrentHashMap<>();
   private final Map<LinkKey, Link> links = new ConcurrentHashMap<>();
-  private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(
-          EVENT_LOOP_COUNT,
-          new DefaultThreadFactory("replication-io", true),
-          NioIoHandler.newFactory());
-  private final ChannelGroup inboundChannels = new DefaultChannelGroup(loops.next());
-  private final EventLoop logLoop = loops.next();
+
+  /** Serves Raft's requests and all inbound ones, so that one wake-up can serve several groups. */
+  private final EventLoop raftLoop = createLoop("replication-io");
+
+  /** Sends the other requests, whose number and size clients can influence. */
+  private final EventLoop bulkLoop = createLoop("replication-bulk");
+
+  /** A handshake takes milliseconds, and far longer before it is compiled. */
+  private final ExecutorService handshakeThreads =
+      Executors.newFixedThreadPool(2, new DefaultThreadFactory("replication-tls", true));
+
+  private final ChannelGroup inboundChannels = new DefaultChannelGroup(raftLoop);
+  private final Connection.Context connectionContext;
   private final InetSocketAddress localAddress;
 
   /** Listens on the bind address of {@code settings}, and on no other. */
   public Transport(HostSettings settings) throws IOException {
     this.settings = settings;
+    connectionContext = new Connection.Context(settings.identity(), guard, handshakeThreads);
     var waterMark =
         new WriteBufferWaterMark(Connection.MAX_QUEUED_BYTES, Connection.MAX_QUEUED_BYTES);
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(loops)
+            .group(raftLoop)
             .channel(NioServerSocketChannel.class)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, waterMark)
             .childHandler(
@@ -105,9 +113,11 @@ public final class Transport implements AutoCloseable {
     return localAddress;
   }
 
-  /** Returns the event loop that sends the requests of {@link Lane#LOG}. */
-  public Executor getLogLoop() {
-    return logLoop;
+  /**
+   * Returns the event loop that sends the requests of {@link Lane#LOG} and {@link Lane#CONTROL}.
+   */
+  public Executor getRaftLoop() {
+    return raftLoop;
   }
 
   public FoundingGuard getFoundingGuard() {
@@ -187,7 +197,10 @@ public final class Transport implements AutoCloseable {
 
   @Override
   public void close() {
-    loops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
+    for (EventLoop loop : List.of(bulkLoop, raftLoop)) {
+      loop.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
+    }
+    handshakeThreads.shutdown();
   }
 
   /** Returns the message of the root cause, or its class name if it has none. */
@@ -206,7 +219,13 @@ public final class Transport implements AutoCloseable {
   }
 
   private Link createLink(LinkKey key) {
-    return new Link(settings, guard, key.nodeId, key.lane, key.lane == Lane.LOG ? logLoop : loops.next());
+    EventLoop loop = key.lane == Lane.LOG || key.lane == Lane.CONTROL ? raftLoop : bulkLoop;
+    return new Link(settings, connectionContext, key.nodeId, key.lane, loop);
+  }
+
+  private static EventLoop createLoop(String name) {
+    var threads = new DefaultThreadFactory(name, true);
+    return new MultiThreadIoEventLoopGroup(1, threads, NioIoHandler.newFactory()).next();
   }
 
   private CompletableFuture<byte[]> invokeLocalHandler(
@@ -229,8 +248,7 @@ public final class Transport implements AutoCloseable {
     }
     inboundChannels.add(channel);
     new InboundConnection(
-            settings.identity(),
-            guard,
+            connectionContext,
             Frame.formatGreeting(settings.clusterId(), settings.nodeId()),
             handlers)
         .installPipeline(channel, false);
