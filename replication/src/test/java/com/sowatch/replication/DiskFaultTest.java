@@ -1,12 +1,12 @@
 package com.sowatch.replication;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.sowatch.replication.ReplicaStatus.Role;
 import com.sowatch.replication.TestCluster.Node;
+import com.sowatch.replication.raft.RaftReplicas;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,7 +100,7 @@ class DiskFaultTest extends ClusterFixture {
 
   /** Opening a named pipe blocks like a hung disk, and JRaft writes a vote under its lock. */
   @Test
-  void statusAndMessengerDoNotWaitForHungWrite() throws Exception {
+  void statusDoesNotWaitForHungWrite() throws Exception {
     cluster.startNodes(1, 2, 3);
     cluster.commitEntries(1);
     cluster.moveLeadership(1);
@@ -115,19 +116,33 @@ class DiskFaultTest extends ClusterFixture {
               assertTimeoutPreemptively(Duration.ofSeconds(5), () -> cluster.getStatus(2))
                   .memberIds())
           .containsExactly(1, 2, 3);
-      // The leader's heartbeats need that lock, and must not block the event loop meanwhile.
-      cluster
-          .getNode(2)
-          .host()
-          .getMessenger()
-          .registerHandler("echo", (_, bytes) -> completedFuture(bytes));
-      Messenger sender = cluster.getNode(3).host().getMessenger();
-      assertThat(sender.sendRequest(2, "echo", new byte[1], Duration.ofSeconds(3)).join())
-          .hasSize(1);
     } finally {
       try (var _ = FileChannel.open(voteFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
         cluster.stopNodes(2);
       }
+    }
+  }
+
+  /** The new leader's heartbeats need the lock under which node 2 stores the term. */
+  @Test
+  void slowVoteWriteDoesNotBlockTheEventLoop() throws Exception {
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(1);
+    cluster.moveLeadership(1);
+    cluster.waitForConvergence(1, 2, 3);
+    Messenger receiver = cluster.getNode(2).host().getMessenger();
+    receiver.registerHandler("echo", (_, request) -> CompletableFuture.completedFuture(request));
+    var writeEnd = new CompletableFuture<Boolean>();
+    RaftReplicas.blockVoteWrites(cluster.getNode(2).replica(), writeEnd);
+    try {
+      cluster.moveLeadership(3);
+      Thread.sleep(TestCluster.ELECTION_TIMEOUT);
+
+      Messenger sender = cluster.getNode(3).host().getMessenger();
+      assertThat(sender.sendRequest(2, "echo", new byte[1], TestCluster.WAIT_TIMEOUT).join())
+          .hasSize(1);
+    } finally {
+      writeEnd.complete(true);
     }
   }
 

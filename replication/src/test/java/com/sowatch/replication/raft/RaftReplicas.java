@@ -33,6 +33,11 @@ public final class RaftReplicas {
         });
   }
 
+  /** Makes each write of a recovered replica's term or vote last until {@code end} completes. */
+  public static void blockVoteWrites(Replica replica, CompletableFuture<Boolean> end) {
+    ((RaftReplica) replica).getStorage().setVoteFilter(_ -> end.join());
+  }
+
   /**
    * Sends an append in a new term from {@code sender}. While {@code receiver} stores the term, a
    * survey supersedes the request's incarnation.
