@@ -28,6 +28,7 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Hint;
 import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Title;
@@ -71,6 +72,11 @@ final class TestCluster {
     @Override
     public long getClaimedPeerId() {
       return sender.getPeerId();
+    }
+
+    @Override
+    public boolean claimsServerRole() {
+      return sender.getRole() == Role.SERVER;
     }
 
     @Override

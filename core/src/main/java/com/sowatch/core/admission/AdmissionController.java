@@ -29,6 +29,12 @@ public final class AdmissionController {
 
   private static final int MAX_QUEUED_CALL_COUNT = 4_096;
 
+  /** A batch that takes this long to commit means a slow disk or a lost quorum. */
+  private static final int MAX_COMMIT_DELAY_MS = 1_000;
+
+  /** The threads that a commit wakes in sequence. */
+  private static final int COMMIT_WAKE_UP_COUNT = 8;
+
   /** A thread is saturated once its backlog has left about this much work undone. */
   private static final int SATURATION_MS = 200;
 
@@ -47,6 +53,8 @@ public final class AdmissionController {
 
   private final RandomGenerator random;
   private final Semaphore callPermits = new Semaphore(MAX_QUEUED_CALL_COUNT);
+  private int batchFactor = 1;
+  private int maxCommitDelayMs = MAX_COMMIT_DELAY_MS;
   private TrafficSample sample = new TrafficSample();
   private volatile Admission admission = Admission.OPEN;
 
@@ -110,6 +118,22 @@ public final class AdmissionController {
     return Math.max(meter.getUtilization(), admission.utilization());
   }
 
+  /** Returns the multiple of the configured batch interval that the tracker can afford. */
+  public int getBatchFactor() {
+    return batchFactor;
+  }
+
+  /** Returns the commit delay from which a shard is {@link Standing#BACKLOGGED}. */
+  public int getMaxCommitDelayMs() {
+    return maxCommitDelayMs;
+  }
+
+  /** Call with the interval of each acknowledgement to a viewer. */
+  public void recordInterval(int intervalMs) {
+    sample.intervalCount++;
+    sample.intervalSumMs += intervalMs;
+  }
+
   /** Call for each authenticated exchange, also for one of a shard that is led elsewhere. */
   public void recordExchange() {
     sample.exchangeCount++;
@@ -161,6 +185,11 @@ public final class AdmissionController {
   }
 
   public void updateAdmission(long nowMs) {
+    batchFactor = node.updateBatchFactor(nowMs);
+    maxCommitDelayMs =
+        Math.min(
+            MAX_COMMIT_DELAY_MS + COMMIT_WAKE_UP_COUNT * node.getSchedulingDelayMs(),
+            Timing.REPLY_TIMEOUT_MS);
     boolean isSaturated = meter.getBacklogMs() * meter.getUnhandledShare() > SATURATION_MS;
     double capacity = USABLE_BUSY_MS_PER_SECOND / meter.getRequestCostMs();
     Admission own = pacer.addSample(sample, capacity, isSaturated, nowMs);

@@ -19,6 +19,7 @@ public final class LoadMeter {
 
   private final IntConsumer busyListener;
   private double utilization;
+  private double workShare;
   private double receivedCount;
   private double handledCount;
   private long recordedMs;
@@ -34,16 +35,28 @@ public final class LoadMeter {
   /** Counts the time up to {@code endMs} as idle, unless datagrams were waiting. */
   public void recordIdleTime(long endMs) {
     if (!hasBacklog && endMs > recordedMs) {
-      updateAverages(0, endMs - recordedMs);
+      updateAverages(0, 0, endMs - recordedMs);
       recordedMs = endMs;
     }
   }
 
   /** Counts the time up to {@code endMs} as busy. */
   public void recordBusyTime(long endMs) {
+    recordStep(1, endMs);
+  }
+
+  /**
+   * Counts the time up to {@code endMs} as a late wake-up. Fewer requests would not shorten that,
+   * so it is busy time but not their cost.
+   */
+  public void recordWaitTime(long endMs) {
+    recordStep(hasBacklog ? 1 : 0, endMs);
+  }
+
+  private void recordStep(double stepWorkShare, long endMs) {
     if (endMs > recordedMs) {
       int stepMs = (int) Math.min(endMs - recordedMs, MAX_STEP_MS);
-      updateAverages(1, stepMs);
+      updateAverages(1, stepWorkShare, stepMs);
       busyListener.accept(stepMs);
       backlogMs += hasBacklog ? stepMs : 0;
       recordedMs = endMs;
@@ -84,7 +97,7 @@ public final class LoadMeter {
     if (backlogMs > MAX_STEP_MS && backlogMs < 3 * TIME_CONSTANT_MS) {
       return (double) backlogMs / Math.max(MIN_REQUEST_COUNT, backlogHandledCount);
     }
-    return utilization * TIME_CONSTANT_MS / Math.max(MIN_REQUEST_COUNT, handledCount);
+    return workShare * TIME_CONSTANT_MS / Math.max(MIN_REQUEST_COUNT, handledCount);
   }
 
   /** Returns the share of the received datagrams that the thread has not reached. */
@@ -92,9 +105,10 @@ public final class LoadMeter {
     return Math.max(0, receivedCount - handledCount) / Math.max(1, receivedCount);
   }
 
-  private void updateAverages(double busyShare, long durationMs) {
+  private void updateAverages(double busyShare, double stepWorkShare, long durationMs) {
     double decay = Math.exp(-durationMs / TIME_CONSTANT_MS);
     utilization = busyShare + (utilization - busyShare) * decay;
+    workShare = stepWorkShare + (workShare - stepWorkShare) * decay;
     receivedCount *= decay;
     handledCount *= decay;
   }

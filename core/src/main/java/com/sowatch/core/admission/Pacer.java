@@ -1,6 +1,5 @@
 package com.sowatch.core.admission;
 
-import com.sowatch.core.member.HeartbeatScheduler;
 import com.sowatch.protocol.Timing;
 
 /**
@@ -28,8 +27,8 @@ final class Pacer {
   private static final double REPLACEMENT_LOAD = 0.02;
 
   /**
-   * Joins get this share of the load, their own included: a fifth of the members'. An unknown limit
-   * is then approached slowly.
+   * Joins get this share of the load that polling members would cause, their own included: a fifth
+   * of the members'. An unknown limit is then approached slowly.
    */
   private static final double JOIN_GROWTH = 0.15;
 
@@ -37,13 +36,19 @@ final class Pacer {
   private static final int JOIN_WEIGHT = 2;
 
   /**
-   * While the resource is saturated, the queue grows by this much in each round of the viewers.
-   * From the third round on it grows faster, since the demand is then still rising.
+   * While the resource is saturated, the queue grows by this share of an unpaced round in each
+   * round. From the third round on it grows faster, since the demand is then still rising.
    */
-  private static final int BACKOFF_MS = 700;
+  private static final double BACKOFF_SHARE = 0.175;
+
+  /** A smaller rise of the capacity may be noise of its measurement. */
+  private static final double MIN_CAPACITY_RISE = 1.25;
 
   /** A queue up to this long is a burst, and has no effect. */
   static final int BURST_MS = 1_000;
+
+  /** A higher demand over the capacity is more likely the error of a cold start's measurement. */
+  private static final int MAX_ROUND_LOAD = 4;
 
   private static final int LOAD_WINDOW_MS = 2_000;
   private static final int DEMAND_WINDOW_MS = 10_000;
@@ -53,6 +58,11 @@ final class Pacer {
   private final MovingRate viewerRate = new MovingRate(DEMAND_WINDOW_MS);
   private final MovingRate joinRate = new MovingRate(DEMAND_WINDOW_MS);
   private final MovingRate refusalRate = new MovingRate(DEMAND_WINDOW_MS);
+
+  private final MemberDemand members = new MemberDemand();
+
+  /** The mean capacity for which the queue was computed. */
+  private double queuedCapacity;
 
   /** The viewers' exchanges a second before the current saturation. */
   private double viewerDemand;
@@ -81,30 +91,33 @@ final class Pacer {
     refusalRate.addEvents(sample.refusedJoinCount, elapsedMs);
     load.addEvents(sample.exchangeCount + (JOIN_WEIGHT - 1) * sample.admittedJoinCount, elapsedMs);
 
+    members.addSample(sample, queueMs > BURST_MS, elapsedMs, nowMs);
+    double unpacedRoundMs = members.getRoundMs();
     // A pace does not slow the first joins of new viewers, so they take at most half from members.
     int memberCount = sample.exchangeCount - sample.refusedJoinCount;
     int pacedCount = memberCount + Math.min(sample.refusedJoinCount, Math.max(1, memberCount));
     queueMs += 1_000 * pacedCount / (MEMBER_LOAD * capacity) - elapsedMs;
-    double roundShare = elapsedMs / Math.max(Timing.PIECE_DEADLINE_MS, queueMs - BURST_MS);
+    double roundShare = elapsedMs / Math.max(unpacedRoundMs, queueMs - BURST_MS);
     if (isSaturated) {
       // Only the capacity arrives, so the queue alone would take minutes to hold every viewer.
       double roundMs = computeRoundMs(capacity);
       // Near the capacity, a saturation of under half a round is a burst that repetitions absorb.
-      if (roundMs > 1.2 * Timing.PIECE_DEADLINE_MS || saturatedRoundCount > 0.5) {
+      if (roundMs > 1.2 * unpacedRoundMs || saturatedRoundCount > 0.5) {
         queueMs = Math.max(queueMs, BURST_MS + roundMs);
       }
       saturatedRoundCount += roundShare;
-      queueMs += BACKOFF_MS * roundShare * Math.max(1, 2 * saturatedRoundCount - 4);
+      queueMs +=
+          BACKOFF_SHARE * unpacedRoundMs * roundShare * Math.max(1, 2 * saturatedRoundCount - 4);
     } else {
       saturatedRoundCount = Math.max(0, saturatedRoundCount - 2 * roundShare);
       viewerDemand = viewerRate.getPerSecond();
     }
     // An idle resource has no queue, whatever a burst, as after a pause, has reserved.
     boolean isIdle = !isSaturated && load.getPerSecond() < IDLE_LOAD * capacity;
-    queueMs = isIdle ? 0 : Math.clamp(queueMs, 0, BURST_MS + MAX_PACE_MS);
+    boolean hasRecovered = updateQueuedCapacity(capacity, elapsedMs) && !isSaturated;
+    queueMs = isIdle || hasRecovered ? 0 : Math.clamp(queueMs, 0, BURST_MS + MAX_PACE_MS);
     int paceMs = (int) Math.max(0, queueMs - BURST_MS);
-    double utilization =
-        load.getPerSecond() / capacity * Math.max(1, (double) paceMs / Timing.PIECE_DEADLINE_MS);
+    double utilization = computeDemand() / capacity;
     double stepMs = 1_000 / (MEMBER_LOAD * capacity);
     if (paceMs > Timing.MAX_SHORT_PACE_MS) {
       return new Admission(paceMs, stepMs, 0, 0, utilization, paceMs);
@@ -120,8 +133,10 @@ final class Pacer {
           paceMs < MIN_PACE_MS ? 0 : paceMs, stepMs, allowance, rate, utilization, paceMs);
     }
     // An average, because a queue would let the number of members overshoot before it had filled.
-    double spareRate = Math.max(0, JOIN_LOAD * capacity - load.getPerSecond()) / JOIN_WEIGHT;
-    double growthRate = Math.max(JOIN_GROWTH * load.getPerSecond(), 1.5 * joinRate.getPerSecond());
+    double expectedLoad = Math.max(load.getPerSecond(), members.getReturningRate());
+    double spareRate = Math.max(0, JOIN_LOAD * capacity - expectedLoad) / JOIN_WEIGHT;
+    double pollingLoad = load.getPerSecond() * unpacedRoundMs / Timing.PIECE_DEADLINE_MS;
+    double growthRate = Math.max(JOIN_GROWTH * pollingLoad, 1.5 * joinRate.getPerSecond());
     return new Admission(
         0,
         0,
@@ -131,11 +146,34 @@ final class Pacer {
         0);
   }
 
+  /** Returns the exchanges a second that would arrive without the pace. */
+  private double computeDemand() {
+    return load.getPerSecond() * Math.max(1, (queueMs - BURST_MS) / members.getRoundMs());
+  }
+
+  /**
+   * Returns whether the capacity has risen so far that the demand fits. The queue would otherwise
+   * outlast the overload by its own length.
+   */
+  private boolean updateQueuedCapacity(double capacity, long elapsedMs) {
+    if (queueMs <= BURST_MS + MIN_PACE_MS || !Double.isFinite(queuedCapacity)) {
+      queuedCapacity = capacity;
+      return false;
+    }
+    boolean hasRisen = capacity > MIN_CAPACITY_RISE * queuedCapacity;
+    // It follows a fall at once, since the first estimates of a saturated resource are too high.
+    double weight =
+        capacity < queuedCapacity / MIN_CAPACITY_RISE
+            ? 1
+            : Math.min(1, (double) elapsedMs / DEMAND_WINDOW_MS);
+    queuedCapacity = queuedCapacity + weight * (capacity - queuedCapacity);
+    return hasRisen && computeDemand() < JOIN_LOAD * capacity;
+  }
+
   /** Returns the time to answer every viewer once. An excess would idle the resource later. */
   private double computeRoundMs(double capacity) {
     double viewerCapacity =
         Math.max(capacity / 2, MEMBER_LOAD * capacity - serverRate.getPerSecond());
-    double excessLoad = Math.clamp(viewerDemand / viewerCapacity, 1.05, 4) - 1;
-    return Timing.PIECE_DEADLINE_MS + excessLoad * HeartbeatScheduler.POLLING_INTERVAL_MS;
+    return members.getRoundMs() * Math.clamp(viewerDemand / viewerCapacity, 1.05, MAX_ROUND_LOAD);
   }
 }

@@ -1,13 +1,18 @@
 package com.sowatch.core.admission;
 
+import java.util.function.IntSupplier;
+
 /**
- * Paces all threads of a tracker to the lower of its packet limit and any fixed limit. Thread-safe.
+ * The limits that all threads of a tracker share: its packet limit, any fixed limit, and the CPU
+ * time of the whole process. Thread-safe.
  */
 public final class TrackerCapacity {
   final RetryQuota retryQuota;
   private final PacketLimitEstimator estimator;
   private final Pacer pacer;
   private final JoinReserve reserve;
+  private final BatchStretch stretch = new BatchStretch();
+  private IntSupplier schedulingDelayMs = () -> 0;
   private double fixedLimit = Double.POSITIVE_INFINITY;
 
   public TrackerCapacity(long nowMs) {
@@ -23,6 +28,19 @@ public final class TrackerCapacity {
           "exchangesPerSecond is " + exchangesPerSecond + "; expected a positive number");
     }
     fixedLimit = exchangesPerSecond;
+  }
+
+  /** Sets the source of how long the process's threads currently wait for a processor. */
+  public synchronized void setSchedulingDelay(IntSupplier newSchedulingDelayMs) {
+    schedulingDelayMs = newSchedulingDelayMs;
+  }
+
+  synchronized int getSchedulingDelayMs() {
+    return schedulingDelayMs.getAsInt();
+  }
+
+  synchronized int updateBatchFactor(long nowMs) {
+    return stretch.updateFactor(getSchedulingDelayMs(), nowMs);
   }
 
   synchronized Admission addSample(TrafficSample sample, long nowMs) {

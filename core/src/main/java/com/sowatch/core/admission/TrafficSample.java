@@ -7,6 +7,10 @@ final class TrafficSample {
   int admittedJoinCount;
   int refusedJoinCount;
 
+  // The intervals that acknowledgements gave to viewers.
+  int intervalCount;
+  int intervalSumMs;
+
   /** Exchanges of the kinds that senders repeat within a second, which sample the loss. */
   int urgentCount;
 

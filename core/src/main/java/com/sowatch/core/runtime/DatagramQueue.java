@@ -3,6 +3,7 @@ package com.sowatch.core.runtime;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,6 +15,9 @@ import java.util.function.ObjIntConsumer;
  * <p>A long FIFO queue delays every request beyond its timeout, and the retransmissions then keep
  * it long. Serving the newest first answers most requests before they are retransmitted, and leaves
  * the old ones to spare capacity. See journal/admission.md.
+ *
+ * <p>Every list may need a server, so servers have a queue of their own. Their role is not
+ * authenticated yet, so that queue gets only every second turn while viewers wait.
  */
 final class DatagramQueue<D extends ReceivedDatagram> {
   /** Half of a client's shortest timeout. While the oldest datagram is younger, order is kept. */
@@ -25,12 +29,14 @@ final class DatagramQueue<D extends ReceivedDatagram> {
   /** The senders' state is prefetched for this many datagrams together. */
   static final int GROUP_SIZE = 64;
 
-  private final Deque<D> entries = new ArrayDeque<>();
+  private final Deque<D> viewerEntries = new ArrayDeque<>();
+  private final Deque<D> serverEntries = new ArrayDeque<>();
   private final List<D> group = new ArrayList<>(GROUP_SIZE);
   private final long[] peerIds = new long[GROUP_SIZE];
   private final ObjIntConsumer<long[]> prefetcher;
   private final Consumer<D> handler;
   private final Consumer<D> discardListener;
+  private boolean isServersTurn;
 
   /** {@code prefetcher} gets the claimed peer ids and their count, before {@code handler} runs. */
   DatagramQueue(
@@ -41,48 +47,68 @@ final class DatagramQueue<D extends ReceivedDatagram> {
   }
 
   boolean isEmpty() {
-    return entries.isEmpty();
+    return getSize() == 0;
   }
 
   boolean isFull() {
-    return entries.size() == CAPACITY;
+    return getSize() == CAPACITY;
   }
 
-  /** A full queue discards its oldest datagram. */
+  /** A full queue discards the oldest datagram of its longer part. */
   void addDatagram(D datagram) {
     if (isFull()) {
-      discardOldest();
+      discardListener.accept(
+          (serverEntries.size() > viewerEntries.size() ? serverEntries : viewerEntries)
+              .removeFirst());
     }
-    entries.addLast(datagram);
+    (datagram.claimsServerRole() ? serverEntries : viewerEntries).addLast(datagram);
   }
 
   /**
    * Handles up to {@code maxCount} of a group, and discards datagrams whose reply would be late.
    */
   void handleGroup(int maxCount, long nowMs) {
-    while (getOldestAgeMs(nowMs) >= Timing.REPLY_TIMEOUT_MS) {
-      discardOldest();
+    int count = Math.min(maxCount, GROUP_SIZE);
+    discardExpired(serverEntries, nowMs);
+    discardExpired(viewerEntries, nowMs);
+    isServersTurn = !isServersTurn;
+    int serverShare = (count + (isServersTurn ? 1 : 0)) / 2;
+    moveToGroup(serverEntries, Math.max(serverShare, count - viewerEntries.size()), nowMs);
+    moveToGroup(viewerEntries, count - group.size(), nowMs);
+    for (int i = 0; i < group.size(); i++) {
+      peerIds[i] = group.get(i).getClaimedPeerId();
     }
-    boolean isFifo = getOldestAgeMs(nowMs) <= MAX_FIFO_DELAY_MS;
-    int count = Math.min(Math.min(maxCount, GROUP_SIZE), entries.size());
-    for (int i = 0; i < count; i++) {
-      D datagram = isFifo ? entries.removeFirst() : entries.removeLast();
-      group.add(datagram);
-      peerIds[i] = datagram.getClaimedPeerId();
-    }
-    prefetcher.accept(peerIds, count);
+    prefetcher.accept(peerIds, group.size());
     try {
-      (isFifo ? group : group.reversed()).forEach(handler);
+      group.forEach(handler);
     } finally {
       group.clear();
     }
   }
 
-  private long getOldestAgeMs(long nowMs) {
-    return entries.isEmpty() ? 0 : nowMs - entries.getFirst().getReceivedMs();
+  private int getSize() {
+    return viewerEntries.size() + serverEntries.size();
   }
 
-  private void discardOldest() {
-    discardListener.accept(entries.removeFirst());
+  private void discardExpired(Deque<D> entries, long nowMs) {
+    while (getOldestAgeMs(entries, nowMs) >= Timing.REPLY_TIMEOUT_MS) {
+      discardListener.accept(entries.removeFirst());
+    }
+  }
+
+  /** The datagrams keep their order within the group. */
+  private void moveToGroup(Deque<D> entries, int maxCount, long nowMs) {
+    boolean isFifo = getOldestAgeMs(entries, nowMs) <= MAX_FIFO_DELAY_MS;
+    int startIndex = group.size();
+    for (int count = Math.min(maxCount, entries.size()); count > 0; count--) {
+      group.add(isFifo ? entries.removeFirst() : entries.removeLast());
+    }
+    if (!isFifo) {
+      Collections.reverse(group.subList(startIndex, group.size()));
+    }
+  }
+
+  private long getOldestAgeMs(Deque<D> entries, long nowMs) {
+    return entries.isEmpty() ? 0 : nowMs - entries.getFirst().getReceivedMs();
   }
 }

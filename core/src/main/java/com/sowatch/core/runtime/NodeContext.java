@@ -39,7 +39,7 @@ public final class NodeContext {
   public volatile @Nullable RoutingTable routing;
 
   final int batchIntervalMs;
-  final TrackerCapacity capacity;
+  public final TrackerCapacity capacity;
   private final LeaderHints hints;
   private final Queue<WakeRequest> wakeRequests = new LinkedBlockingQueue<>(MAX_WAKE_COUNT);
 

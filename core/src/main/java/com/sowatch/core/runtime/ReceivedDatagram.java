@@ -4,6 +4,8 @@ package com.sowatch.core.runtime;
 public interface ReceivedDatagram {
   long getClaimedPeerId();
 
+  boolean claimsServerRole();
+
   /** Returns the time of the read, by {@link Scheduler#readMs}. */
   long getReceivedMs();
 }

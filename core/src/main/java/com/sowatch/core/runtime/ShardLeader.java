@@ -10,6 +10,7 @@ import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -22,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * sends their replies once they commit. Confined to its runtime's thread.
  */
 public final class ShardLeader {
-  /** A batch that takes this long to commit means a slow disk or a lost quorum. */
-  private static final int MAX_COMMIT_DELAY_MS = 1_000;
 
   private static final int MAX_PENDING_BATCH_COUNT = 256;
   private static final int MAX_PENDING_BYTES = 24 << 20;
@@ -108,7 +107,7 @@ public final class ShardLeader {
   private boolean isBacklogged(long nowMs) {
     PendingBatch oldest = pendingBatches.peek();
     return oldest != null
-        && (nowMs - oldest.proposedMs() >= MAX_COMMIT_DELAY_MS
+        && (nowMs - oldest.proposedMs() >= runtime.admission.getMaxCommitDelayMs()
             || pendingBatches.size() >= MAX_PENDING_BATCH_COUNT
             || pendingBytes >= MAX_PENDING_BYTES);
   }
@@ -117,7 +116,8 @@ public final class ShardLeader {
   boolean isStalled(long nowMs) {
     PendingBatch oldest = pendingBatches.peek();
     return oldest != null
-        && nowMs - Math.max(oldest.proposedMs(), committedMs) >= MAX_COMMIT_DELAY_MS;
+        && nowMs - Math.max(oldest.proposedMs(), committedMs)
+            >= runtime.admission.getMaxCommitDelayMs();
   }
 
   void countExchange(Sender sender, Exchange exchange) {
@@ -139,7 +139,8 @@ public final class ShardLeader {
    */
   ExchangeCounts takeExchangeCounts(long nowMs) {
     var counts = new ExchangeCounts(exchangeCount, datagramCount);
-    boolean isTimely = commitDelayMs < MAX_COMMIT_DELAY_MS && !isBacklogged(nowMs);
+    boolean isTimely =
+        commitDelayMs < runtime.admission.getMaxCommitDelayMs() && !isBacklogged(nowMs);
     // The last commit of an idle shard says nothing about the present.
     if (isTimely || (pendingBatches.isEmpty() && nowMs - committedMs >= MAX_UNHEALTHY_MS)) {
       timelyCommitMs = nowMs;
@@ -179,6 +180,9 @@ public final class ShardLeader {
       }
       if (replyCount++ == 0) {
         openedMs = nowMs;
+      }
+      if (sender.getRole() != Role.SERVER) {
+        runtime.admission.recordInterval(reply.acknowledgement().intervalMs());
       }
       replies.addReply(sender, reply);
       if (replyCount >= MAX_BATCH_EXCHANGE_COUNT) {

@@ -54,7 +54,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   final ClientTransport<D> transport;
   private final int readPauseMs;
   private final LoadMeter meter;
-  private final AdmissionController admission;
+  final AdmissionController admission;
   private final DatagramQueue<D> received;
   private final HeldExchanges held = new HeldExchanges();
 
@@ -246,7 +246,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
 
   private void serveQueue() {
     // A slow thread takes smaller groups, or its commits and its newest datagrams would wait.
-    double groupMs = (double) node.batchIntervalMs / MAX_GROUP_COUNT_PER_READ;
+    double groupMs = (double) getBatchIntervalMs() / MAX_GROUP_COUNT_PER_READ;
     int groupSize = (int) Math.max(1, groupMs / meter.getRequestCostMs());
     for (int i = 0; i < MAX_GROUP_COUNT_PER_READ && !isReadUnfinished && !received.isEmpty(); i++) {
       received.handleGroup(groupSize, scheduler.readMs());
@@ -256,8 +256,8 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     boolean isDrained = received.isEmpty();
     if (isDrained) {
       // Before a pause, this is the last chance to fill the batch.
-      requestCycle(readPauseMs);
-    } else if (meter.getBacklogMs() >= node.batchIntervalMs) {
+      requestCycle(getReadPauseMs());
+    } else if (meter.getBacklogMs() >= getBatchIntervalMs()) {
       // A shorter backlog is one batch, which a cycle here would split into two.
       requestCycle(0);
     }
@@ -286,7 +286,10 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   /** All threads of all nodes resume together, so replication handles their batches together. */
   private void pauseReading(long nowMs) {
     // A follower fills no batch, and after a move its hint is on the path of each list.
-    int pauseMs = leaders.length == 0 ? Math.min(readPauseMs, RELEASE_INTERVAL_MS) : readPauseMs;
+    int pauseMs =
+        leaders.length == 0
+            ? Math.min(getReadPauseMs(), RELEASE_INTERVAL_MS * admission.getBatchFactor())
+            : getReadPauseMs();
     long resumeMs = nowMs + pauseMs - Math.floorMod(scheduler.toSharedTime(nowMs), pauseMs);
     isReadPaused = true;
     transport.setReading(false);
@@ -294,11 +297,19 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
         () -> {
           long resumedMs = scheduler.readMs();
           meter.recordIdleTime(Math.min(resumedMs, resumeMs + TIMER_TOLERANCE_MS));
-          meter.recordBusyTime(resumedMs);
+          meter.recordWaitTime(resumedMs);
           isReadPaused = false;
           transport.setReading(true);
         },
         resumeMs - nowMs);
+  }
+
+  private int getBatchIntervalMs() {
+    return node.batchIntervalMs * admission.getBatchFactor();
+  }
+
+  private int getReadPauseMs() {
+    return readPauseMs * admission.getBatchFactor();
   }
 
   private void handleDatagram(D datagram) {
@@ -369,7 +380,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   /** Runs a cycle now if one is due within {@code maxAdvanceMs}, else schedules it. */
   private void requestCycle(int maxAdvanceMs) {
     long nowMs = scheduler.readMs();
-    long delayMs = lastCycleMs + node.batchIntervalMs - nowMs;
+    long delayMs = lastCycleMs + getBatchIntervalMs() - nowMs;
     if (delayMs <= maxAdvanceMs) {
       runCycle(nowMs);
     } else if (!isCycleScheduled) {
@@ -387,13 +398,14 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     isIdleTimerRunning = leaders.length > 0;
     if (isIdleTimerRunning) {
       long nowMs = scheduler.readMs();
-      if (nowMs - lastCycleMs >= IDLE_CYCLE_MS) {
+      int idleCycleMs = Math.max(IDLE_CYCLE_MS, 2 * getBatchIntervalMs());
+      if (nowMs - lastCycleMs >= idleCycleMs) {
         runCycle(nowMs);
       }
       if (nowMs - loadPublishedMs >= LOAD_PERIOD_MS) {
         publishLoad(nowMs);
       }
-      scheduler.scheduleTask(this::runIdleTimer, lastCycleMs + IDLE_CYCLE_MS - nowMs);
+      scheduler.scheduleTask(this::runIdleTimer, lastCycleMs + idleCycleMs - nowMs);
     }
   }
 

@@ -3,7 +3,6 @@ package com.sowatch.core.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import com.sowatch.testing.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -175,7 +174,6 @@ class PacerTest {
     assertThat(admission.joinsPerSecond()).isPositive();
   }
 
-  @ExpectedFailure("K15")
   @Test
   void crowdLeavesRoomForMembersThatReturnFromAnOutage() {
     int memberCount = MEMBER_CAPACITY * 7 / 10;
@@ -191,6 +189,32 @@ class PacerTest {
     runSeconds(75, 0);
 
     assertThat(admission.paceMs()).isZero();
+  }
+
+  @Test
+  void paceEndsWithinSecondsOfTheCapacitysReturn() {
+    addMembers(3 * MEMBER_CAPACITY);
+    runSeconds(60, 0);
+    capacity = 4_000;
+
+    runSeconds(3, 0);
+
+    assertThat(admission.paceMs()).isZero();
+  }
+
+  @Test
+  void roundOfASaturationFollowsTheGivenIntervals() {
+    var sample = new TrafficSample();
+    sample.exchangeCount = 300;
+    sample.intervalCount = 300;
+    sample.intervalSumMs = 300 * 10_500;
+    for (long nowMs = 100; nowMs <= 60_000; nowMs += 100) {
+      pacer.addSample(sample, Double.POSITIVE_INFINITY, false, nowMs);
+    }
+
+    admission = pacer.addSample(new TrafficSample(), 1_000, true, 60_000);
+
+    assertThat(admission.paceMs()).isBetween(30_000, 35_000);
   }
 
   private void addMembers(int count) {

@@ -10,12 +10,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DatagramQueueTest {
+  /** Servers have the negative indexes. */
   private record TestDatagram(int index, long receivedMs) implements ReceivedDatagram {
     @Override
     public long getClaimedPeerId() {
       return index;
+    }
+
+    @Override
+    public boolean claimsServerRole() {
+      return index < 0;
     }
 
     @Override
@@ -71,6 +79,21 @@ class DatagramQueueTest {
 
     assertThat(handledIndexes).isEqualTo(listIndexes(3, CAPACITY + 3));
     assertThat(discardedCount).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, GROUP_SIZE})
+  void claimedServersGetHalfOfASaturatedThread(int groupSize) {
+    addDatagrams(-2_000, 1_000, 0);
+
+    for (int count = 0; count < 2 * GROUP_SIZE; count += groupSize) {
+      queue.handleGroup(groupSize, 500);
+    }
+
+    assertThat(handledIndexes)
+        .hasSize(2 * GROUP_SIZE)
+        .filteredOn(index -> index < 0)
+        .hasSize(GROUP_SIZE);
   }
 
   private void addDatagrams(int startIndex, int endIndex, long nowMs) {

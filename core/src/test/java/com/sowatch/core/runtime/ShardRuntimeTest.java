@@ -18,6 +18,11 @@ class ShardRuntimeTest
     }
 
     @Override
+    public boolean claimsServerRole() {
+      return false;
+    }
+
+    @Override
     public long getReceivedMs() {
       return receivedMs;
     }

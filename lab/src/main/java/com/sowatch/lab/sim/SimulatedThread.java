@@ -10,6 +10,7 @@ import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.lab.network.HostClock;
 import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
@@ -33,6 +34,11 @@ final class SimulatedThread implements Scheduler, ClientTransport<SimulatedThrea
     @Override
     public long getClaimedPeerId() {
       return datagram.sender().peerId();
+    }
+
+    @Override
+    public boolean claimsServerRole() {
+      return datagram.sender().getRole() == Role.SERVER;
     }
 
     @Override

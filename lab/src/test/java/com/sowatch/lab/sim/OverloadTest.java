@@ -65,7 +65,7 @@ class OverloadTest {
     assertThat(countLateReplies(run, 0)).isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
   }
 
-  @ExpectedFailure("load-3")
+  @ExpectedFailure("K26")
   @Test
   void membersAtElevenTimesTheCpuAreAnsweredOrDelayedExplicitly() throws IOException {
     Measurements run = runScenario("cpu_limit: 0.09", "");
@@ -74,7 +74,16 @@ class OverloadTest {
         .isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
   }
 
-  @ExpectedFailure("K18")
+  @Test
+  void membersAtElevenTimesTheCpuGetMostOfTheCapacity() throws IOException {
+    long unlimitedCount = runScenario("", "").getTotal(Metric.TIMELY_ACKNOWLEDGEMENTS);
+
+    Measurements run = runScenario("cpu_limit: 0.09", "");
+
+    assertThat(run.getTotal(Metric.TIMELY_ACKNOWLEDGEMENTS))
+        .isGreaterThan((long) (0.8 * 0.09 * unlimitedCount));
+  }
+
   @Test
   void membersAtElevenTimesTheCpuDisplaceNoServer() throws IOException {
     Measurements run = runScenario("cpu_limit: 0.09", "");

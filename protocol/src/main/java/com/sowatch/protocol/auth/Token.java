@@ -26,6 +26,7 @@ public record Token(
   static final long MAX_EPOCH_SECOND = 0xffff_ffffL;
 
   private static final int FIXED_BYTES = 16;
+  private static final int ROLE_OFFSET = 14;
   private static final int ADDRESS_BYTES = 16;
   static final int MAX_BYTES = FIXED_BYTES + ADDRESS_BYTES;
   private static final Role[] ROLES_BY_CODE = {
@@ -98,6 +99,12 @@ public record Token(
     if (attestedAddress != null) {
       buffer.putLong(attestedAddress.addressHigh()).putLong(attestedAddress.addressLow());
     }
+  }
+
+  /** Returns the role of the token that is encoded at {@code offset}, or null if it is unknown. */
+  public static @Nullable Role readRole(ByteBuffer buffer, int offset) {
+    int roleCode = Byte.toUnsignedInt(buffer.get(offset + ROLE_OFFSET));
+    return roleCode < ROLES_BY_CODE.length ? ROLES_BY_CODE[roleCode] : null;
   }
 
   /** Reads what {@link #encode} wrote; throws {@link IllegalArgumentException} if malformed. */

@@ -4,8 +4,10 @@ import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.RejectionCause;
+import com.sowatch.protocol.auth.Token;
 import java.nio.ByteBuffer;
 
 /** The clear header of a datagram, and the limits on its size. */
@@ -34,6 +36,12 @@ public final class Datagrams {
     return datagram.remaining() < MIN_BYTES
         ? 0
         : datagram.getLong(datagram.position() + PEER_ID_OFFSET);
+  }
+
+  /** Returns whether the unauthenticated token of a request is a server's. */
+  public static boolean claimsServerRole(ByteBuffer datagram) {
+    return datagram.remaining() >= MIN_BYTES
+        && Token.readRole(datagram, datagram.position() + PEER_ID_OFFSET) == Role.SERVER;
   }
 
   /** Returns the length to which a request is padded, so that its largest reply is allowed. */

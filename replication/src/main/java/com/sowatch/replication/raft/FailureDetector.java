@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ final class FailureDetector {
   private final long pauseTimeoutNanos;
   private final IntFunction<ProbeResult> prober;
   private final LongConsumer failureListener;
+  private final Supplier<Duration> pauseExtension;
   private final LongSupplier clock;
   private volatile Contact contact;
   private volatile @Nullable Failure failure;
@@ -37,17 +39,20 @@ final class FailureDetector {
    *
    * @param prober connects to a node id; may block briefly
    * @param failureListener receives the term of a failed leader, once for each period of silence
+   * @param pauseExtension lengthens the timeout for a leader whose process is alive
    * @param clock monotonic, in nanoseconds
    */
   FailureDetector(
       Duration electionTimeout,
       IntFunction<ProbeResult> prober,
       LongConsumer failureListener,
+      Supplier<Duration> pauseExtension,
       LongSupplier clock) {
     this.probeDelayNanos = electionTimeout.toNanos() * 2 / 5;
     this.pauseTimeoutNanos = PAUSE_TIMEOUT_FACTOR * electionTimeout.toNanos();
     this.prober = prober;
     this.failureListener = failureListener;
+    this.pauseExtension = pauseExtension;
     this.clock = clock;
     contact = new Contact(Replica.NO_LEADER, 0, clock.getAsLong() - pauseTimeoutNanos);
   }
@@ -97,7 +102,8 @@ final class FailureDetector {
     Contact last = contact;
     long silenceNanos = clock.getAsLong() - last.timeNanos();
     if (silenceNanos < minSilenceNanos
-        || (silenceNanos < pauseTimeoutNanos && isProcessAlive(last))
+        || (silenceNanos < pauseTimeoutNanos + pauseExtension.get().toNanos()
+            && isProcessAlive(last))
         || !last.equals(contact)) {
       return false;
     }

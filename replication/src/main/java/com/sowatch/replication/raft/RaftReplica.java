@@ -15,6 +15,7 @@ import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.replication.ReplicaStatus.Role;
 import com.sowatch.replication.ReplicationException;
+import com.sowatch.replication.SchedulingDelay;
 import com.sowatch.replication.StateMachine;
 import com.sowatch.replication.storage.ReplicaStorage;
 import com.sowatch.replication.transport.Transport;
@@ -87,6 +88,7 @@ public final class RaftReplica implements Replica {
             timeout,
             nodeId -> host.transport().probePort(nodeId, timeout.dividedBy(5)),
             node::expireLeader,
+            SchedulingDelay.PROCESS::getTimeoutExtension,
             System::nanoTime);
     preVotes = new PreVoteFilter(selfId, timeout, detector, System::nanoTime);
     backoff = new ElectionBackoff(timeout, node::setVoteTimeout);

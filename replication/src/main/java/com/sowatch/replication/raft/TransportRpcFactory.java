@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.rpc.RpcServer;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.SPI;
+import com.sowatch.replication.SchedulingDelay;
 
 /** Replaces Bolt through JRaft's service loader, and hands each node its own client. */
 @SPI(priority = 1)
@@ -27,7 +28,8 @@ public final class TransportRpcFactory implements RaftRpcFactory {
      */
     @Override
     public int getLeaderLeaseTimeoutMs() {
-      return STEP_DOWN_TIMEOUT_FACTOR * getElectionTimeoutMs();
+      return STEP_DOWN_TIMEOUT_FACTOR * getElectionTimeoutMs()
+          + (int) SchedulingDelay.PROCESS.getTimeoutExtension().toMillis();
     }
   }
 

@@ -1,6 +1,7 @@
 package com.sowatch.replication.transport;
 
 import com.sowatch.replication.ClusterIdentity;
+import com.sowatch.replication.SchedulingDelay;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -34,6 +35,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private volatile String sentFoundingId = "";
   private String peerFoundingId = "";
   private @Nullable PublicKey peerKey;
+  private int silentSeconds;
 
   /** What all connections of a node share. */
   record Context(ClusterIdentity identity, FoundingGuard guard, Executor handshakeExecutor) {}
@@ -121,7 +123,11 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   public final void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent idle) {
       if (idle.state() == IdleState.READER_IDLE) {
-        closeChannel(context.channel(), "nothing received for " + READ_TIMEOUT_SECONDS + " s");
+        silentSeconds = READ_TIMEOUT_SECONDS + (idle.isFirst() ? 0 : silentSeconds);
+        if (silentSeconds
+            >= READ_TIMEOUT_SECONDS + SchedulingDelay.PROCESS.getTimeoutExtension().toSeconds()) {
+          closeChannel(context.channel(), "nothing received for " + silentSeconds + " s");
+        }
       } else {
         writeFrame(context.channel(), new Frame(Frame.Kind.KEEPALIVE, 0, ""));
       }

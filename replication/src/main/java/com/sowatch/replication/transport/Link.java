@@ -2,6 +2,7 @@ package com.sowatch.replication.transport;
 
 import com.sowatch.replication.HostSettings;
 import com.sowatch.replication.ReplicationException;
+import com.sowatch.replication.SchedulingDelay;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -48,7 +49,8 @@ final class Link {
 
   /** See {@link Transport#sendRequest}. */
   void sendRequest(String name, byte[] payload, Duration timeout, Transport.Callback callback) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos =
+        System.nanoTime() + timeout.plus(SchedulingDelay.PROCESS.getTimeoutExtension()).toNanos();
     int chargedBytes = payload.length + REQUEST_OVERHEAD_BYTES;
     Runnable release = () -> queuedBytes.addAndGet(-chargedBytes);
     if (queuedBytes.addAndGet(chargedBytes) > Connection.MAX_QUEUED_BYTES) {

@@ -20,8 +20,14 @@ class PreVoteFilterTest {
   private long nowMs;
   private ProbeResult probeResult = ProbeResult.REFUSED;
   private final List<Long> expiredTerms = new ArrayList<>();
+  private Duration pauseExtension = Duration.ZERO;
   private final FailureDetector detector =
-      new FailureDetector(TIMEOUT, _ -> probeResult, expiredTerms::add, () -> nowMs * 1_000_000);
+      new FailureDetector(
+          TIMEOUT,
+          _ -> probeResult,
+          expiredTerms::add,
+          () -> pauseExtension,
+          () -> nowMs * 1_000_000);
   private final PreVoteFilter filter =
       new PreVoteFilter(2, TIMEOUT, detector, () -> nowMs * 1_000_000);
 
@@ -37,6 +43,14 @@ class PreVoteFilterTest {
     assertThat(filter.allowOutbound(REQUEST)).isTrue();
     assertThat(filter.allowOutbound(REQUEST)).isTrue();
     assertThat(expiredTerms).containsExactly(4L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REFUSED, 200", "TIMED_OUT, 200", "ACCEPTED, 5000"})
+  void starvedFollowerWaitsLongerOnlyForALeaderThatIsAlive(ProbeResult result, long expectedMs) {
+    pauseExtension = Duration.ofSeconds(4);
+
+    silentLeaderIsDeposedSoonerIfItsPortIsClosed(result, expectedMs);
   }
 
   @ParameterizedTest

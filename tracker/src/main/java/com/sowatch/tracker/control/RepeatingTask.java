@@ -1,6 +1,7 @@
 package com.sowatch.tracker.control;
 
 import com.sowatch.replication.ReplicationException;
+import com.sowatch.replication.SchedulingDelay;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -12,6 +13,10 @@ import org.slf4j.LoggerFactory;
 public final class RepeatingTask implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RepeatingTask.class);
   private static final Duration MIN_WARNING_INTERVAL = Duration.ofSeconds(30);
+
+  // A process that lacks CPU time runs its tasks less often, and leaves that time to replication.
+  private static final int DELAY_FACTOR = 20;
+  private static final int MAX_STRETCHED_INTERVAL_MS = 3_000;
 
   private final Thread thread;
   private final Semaphore wakeUps = new Semaphore(0);
@@ -61,7 +66,11 @@ public final class RepeatingTask implements AutoCloseable {
             LOG.warn("{}: {}", thread.getName(), e.getMessage(), isExpected ? null : e);
           }
         }
-        if (wakeUps.tryAcquire(interval.toMillis(), TimeUnit.MILLISECONDS)) {
+        long minIntervalMs =
+            Math.min(
+                DELAY_FACTOR * SchedulingDelay.PROCESS.getTypicalMs(), MAX_STRETCHED_INTERVAL_MS);
+        if (wakeUps.tryAcquire(
+            Math.max(interval.toMillis(), minIntervalMs), TimeUnit.MILLISECONDS)) {
           wakeUps.drainPermits();
         }
       } catch (InterruptedException _) {

@@ -9,6 +9,7 @@ import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.replication.SchedulingDelay;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ final class NodeState {
   NodeState(DataPlaneSettings settings, KeyRing keyRing) {
     this.keyRing = keyRing;
     context = new NodeContext(settings.batchIntervalMs(), this::findHint, MonotonicClock.readMs());
+    context.capacity.setSchedulingDelay(SchedulingDelay.PROCESS::getTypicalMs);
     Integer limit = settings.maxExchangesPerSecond();
     if (limit != null) {
       context.limitAdmission(limit);

@@ -71,6 +71,11 @@ final class SealedRequest implements ReceivedDatagram {
   }
 
   @Override
+  public boolean claimsServerRole() {
+    return Datagrams.claimsServerRole(content);
+  }
+
+  @Override
   public long getReceivedMs() {
     return receivedMs;
   }

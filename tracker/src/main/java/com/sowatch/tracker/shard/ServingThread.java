@@ -46,6 +46,9 @@ final class ServingThread
   /** Linux charges about 1 KB for a datagram; this covers 200,000 a second. */
   private static final int RECEIVED_BYTES_PER_MS = 200_000;
 
+  /** On a saturated processor, each thread of replication then has three times this one's share. */
+  private static final int NICE_INCREMENT = 5;
+
   private static final int MIN_RECEIVE_BUFFER_BYTES = 4 << 20;
   private static final int DROP_COUNT_INTERVAL_MS = 1_000;
   private static final LogThrottle BUFFER_WARNING_THROTTLE = new LogThrottle();
@@ -93,6 +96,7 @@ final class ServingThread
     try {
       var thread = new ServingThread(node, name, port);
       thread.loop.start();
+      thread.execute(() -> thread.loop.lowerPriority(NICE_INCREMENT));
       return thread;
     } catch (IOException e) {
       port.close();

@@ -40,6 +40,7 @@ final class Libc {
     CREATE_EVENT("eventfd"),
     READ_EVENT("eventfd_read"),
     WRITE_EVENT("eventfd_write"),
+    NICE("nice"),
     CLOSE("close");
 
     @SuppressWarnings("ImmutableEnumChecker") // It has an address and no content.

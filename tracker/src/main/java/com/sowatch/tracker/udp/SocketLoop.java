@@ -96,6 +96,11 @@ public final class SocketLoop implements Executor, AutoCloseable {
     wakeThread();
   }
 
+  /** Raises the thread's nice value, which needs no privilege. Linux has one for each thread. */
+  public void lowerPriority(int niceIncrement) {
+    Libc.call(Function.NICE, niceIncrement, 0, 0);
+  }
+
   /** Runs {@code task} after {@code delayMs}, and after any read that is due. */
   public void scheduleTask(Runnable task, long delayMs) {
     timers.add(new Timer(MonotonicClock.readMs() + delayMs, timerCount++, task));
