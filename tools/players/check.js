@@ -35,6 +35,16 @@ function startDash(url) {
   };
 }
 
+/** @param {string} url */
+function startShaka(url) {
+  const player = new shaka.Player();
+  player.addEventListener("error", (event) => errors.push(`Shaka error ${event.detail.code}`));
+  player
+    .attach(video)
+    .then(() => player.load(url))
+    .catch((error) => errors.push(`Shaka error ${error.code}`));
+}
+
 /** @param {string} description @param {() => boolean} isMet */
 async function waitUntil(description, isMet) {
   const deadlineMs = performance.now() + 60_000;
@@ -42,7 +52,7 @@ async function waitUntil(description, isMet) {
     if (errors.length > 0 || video.error || performance.now() > deadlineMs) {
       throw new Error(`no ${description} at ${video.currentTime} s: ${video.error?.message}`);
     }
-    await new Promise((resolve) => setTimeout(resolve, 20));
+    await new Promise((resolve) => setTimeout(resolve, 10));
   }
 }
 
@@ -71,32 +81,57 @@ async function playEachRendition(player) {
   return { heights };
 }
 
-/** @param {number} seconds */
-async function playAdaptively(seconds) {
+/**
+ * Adds to `secondsByHeight` what is played in the next `seconds`.
+ * @param {number} seconds @param {Record<number, number>} secondsByHeight
+ * @returns {Promise<number>} the seconds for which playback stood still
+ */
+async function playAdaptively(seconds, secondsByHeight) {
   const startMs = performance.now();
   const startTime = video.currentTime;
-  const switches = [[0, video.videoHeight]];
-  video.onresize = () => switches.push([Math.round(video.currentTime), video.videoHeight]);
-  await new Promise((resolve) => setTimeout(resolve, seconds * 1000));
-  const stalledSeconds = (performance.now() - startMs) / 1000 - (video.currentTime - startTime);
+  for (let time = startTime; performance.now() < startMs + seconds * 1000; ) {
+    await new Promise((resolve) => setTimeout(resolve, 100));
+    secondsByHeight[video.videoHeight] ??= 0;
+    secondsByHeight[video.videoHeight] += video.currentTime - time;
+    time = video.currentTime;
+  }
+  return Math.max(0, (performance.now() - startMs) / 1000 - (video.currentTime - startTime));
+}
+
+async function waitForPlayback() {
+  await waitUntil("metadata", () => video.readyState > 0);
+  video.play().catch((error) => errors.push(String(error)));
+  await waitUntil("playback", () => video.currentTime > 0.1);
+}
+
+/** @param {string} url @param {number} seconds */
+async function measurePlayback(url, seconds) {
+  const startPlayer = { "hls.js": startHls, shaka: startShaka, dashjs: startDash };
+  // The browser's own start must not compete with the player's.
+  await new Promise((resolve) => setTimeout(resolve, 2000));
+  const startMs = performance.now();
+  startPlayer[parameters.get("player")](url);
+  await waitForPlayback();
+  const startSeconds = (performance.now() - startMs) / 1000;
+  const secondsByHeight = {};
+  const firstStallSeconds = await playAdaptively(seconds, secondsByHeight);
+  const seekSeconds = await seekAndPlay(Math.round(0.6 * video.duration));
   return {
-    switches: [...switches],
-    stalled_seconds: stalledSeconds,
-    seek_seconds: await seekAndPlay(0.9 * video.duration),
+    start_s: startSeconds,
+    seek_s: seekSeconds,
+    stall_s: firstStallSeconds + (await playAdaptively(seconds, secondsByHeight)),
+    seconds_by_height: secondsByHeight,
   };
 }
 
 async function runCheck() {
   const url = parameters.get("url") ?? "";
-  const startMs = performance.now();
+  if (parameters.has("seconds")) {
+    return measurePlayback(url, Number(parameters.get("seconds")));
+  }
   const player = url.endsWith(".mpd") ? startDash(url) : startHls(url);
-  await waitUntil("metadata", () => video.readyState > 0);
-  video.play().catch((error) => errors.push(String(error)));
-  await waitUntil("playback", () => video.currentTime > 0.1);
-  const startSeconds = (performance.now() - startMs) / 1000;
-  const seconds = Number(parameters.get("seconds"));
-  const result = await (seconds ? playAdaptively(seconds) : playEachRendition(player));
-  return { start_seconds: startSeconds, ...result };
+  await waitForPlayback();
+  return playEachRendition(player);
 }
 
 const result = await runCheck().catch((error) => void errors.push(String(error)));

@@ -4,6 +4,7 @@ import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.protocol.RetentionValue;
+import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.net.LogThrottle;
 import java.io.IOException;
@@ -123,11 +124,16 @@ final class CacheWriter {
     deleteIfUnused(id);
   }
 
+  /** Deletes the pieces that are being stored, since nothing will evict others for them. */
+  void abandonStores() {
+    List.copyOf(pendingPieces).forEach(this::endStore);
+  }
+
   /** As {@link #prepareTitle}, for the title that is about to be played. */
-  void preparePlayback(int titleId, Manifest manifest) {
-    prepareTitle(titleId, manifest);
-    playedPieceBytes = manifest.getPieceBytes();
-    playedTitleId = titleId;
+  void preparePlayback(Title title, String manifestDigest) {
+    prepareTitle(title.id(), manifestDigest, title.pieceBytes(), title.byteCount());
+    playedPieceBytes = title.pieceBytes();
+    playedTitleId = title.id();
     updateMaxSize();
   }
 
@@ -166,10 +172,14 @@ final class CacheWriter {
 
   /** Evicts other content that is cached under {@code titleId}. Call before storing a piece. */
   void prepareTitle(int titleId, Manifest manifest) {
-    if (!manifest.getDigest().equals(cache.findDigest(titleId))) {
+    prepareTitle(titleId, manifest.getDigest(), manifest.getPieceBytes(), manifest.getByteCount());
+  }
+
+  private void prepareTitle(int titleId, String manifestDigest, int pieceBytes, long byteCount) {
+    if (!manifestDigest.equals(cache.findDigest(titleId))) {
       inventory.evictTitles(id -> id == titleId);
     }
-    inventory.setPieceSizes(titleId, manifest.getPieceBytes(), manifest.getByteCount());
+    inventory.setPieceSizes(titleId, pieceBytes, byteCount);
   }
 
   /** Waits for the queued changes. Call it off the event loop, after the last change. */

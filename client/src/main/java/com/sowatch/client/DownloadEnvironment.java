@@ -3,6 +3,7 @@ package com.sowatch.client;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.logic.ViewerEnvironment;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the agent's queries about a transfer from the download that is attached to it. */
 interface DownloadEnvironment extends ViewerEnvironment {
@@ -38,10 +39,28 @@ interface DownloadEnvironment extends ViewerEnvironment {
 
   @Override
   default boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified) {
-    int length = endOffset - segment.getOffset();
-    byte[] expected = PieceTransfers.getDownload(verified).getBytes();
-    return !PieceTransfers.getDownload(segment)
-        .getFirstBytes(length)
-        .equals(ByteBuffer.wrap(expected, segment.getOffset(), length));
+    int offset = Math.max(segment.getOffset(), PieceTransfers.findStartOffset(verified));
+    int length = Math.min(endOffset, verified.getOffset() + verified.getLength()) - offset;
+    return length > 0
+        && !PieceTransfers.getDownload(segment)
+            .getBytesAt(offset, length)
+            .equals(
+                ByteBuffer.wrap(
+                    PieceTransfers.getFetch(verified).getVerifiedBytes(), offset, length));
+  }
+
+  @Override
+  default @Nullable CorruptBlock findCorruptBlock(Transfer rejected) {
+    return rejected.isBlockwise() ? PieceTransfers.getFetch(rejected).corruptBlock : null;
+  }
+
+  @Override
+  default boolean isPieceComplete(Transfer transfer) {
+    return PieceTransfers.getFetch(transfer).isPieceComplete;
+  }
+
+  @Override
+  default boolean isPieceStored(Transfer transfer) {
+    return PieceTransfers.getFetch(transfer).isPieceStored;
   }
 }

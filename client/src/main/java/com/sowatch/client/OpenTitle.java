@@ -5,11 +5,11 @@ import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.SeekableByteChannel;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** The title that a {@link Viewer} is watching. Thread-safe. */
 public final class OpenTitle implements AutoCloseable {
@@ -17,16 +17,15 @@ public final class OpenTitle implements AutoCloseable {
   private final RecentPieces readPieces = new RecentPieces(3);
 
   private final ViewerSession session;
-  private final Manifest manifest;
+  private final TitleMetadata metadata;
   private final Duration readTimeout;
   private final TitleGrant grant;
   private volatile boolean isOpen = true;
-  private @Nullable TitleFiles files;
 
-  OpenTitle(ViewerSession session, TitleGrant grant, Manifest manifest, Duration readTimeout) {
+  OpenTitle(ViewerSession session, TitleGrant grant, TitleMetadata metadata, Duration readTimeout) {
     this.session = session;
     this.grant = grant;
-    this.manifest = manifest;
+    this.metadata = metadata;
     this.readTimeout = readTimeout;
   }
 
@@ -40,21 +39,18 @@ public final class OpenTitle implements AutoCloseable {
   }
 
   /** Returns the title's files, for reading them by path. */
-  public synchronized TitleFiles getFiles() {
-    if (files == null) {
-      files = new TitleFiles(getName(), manifest, this::openChannel);
-    }
-    return files;
+  public TitleFiles getFiles() {
+    return new TitleFiles(metadata, endPosition -> new TitleChannel(this, endPosition));
   }
 
   /**
    * Returns a read-only channel on a single file, or on the concatenated pieces of an HLS or DASH
-   * title, which no player can open; see {@link #getFiles}. A read blocks until its piece is
+   * title, which no player can open; see {@link #getFiles}. A read blocks until its first byte is
    * verified. Fetching follows the reads: it keeps up with a fast reader, and stops about 60 s of
    * playback past a paused one. Any number of channels may be in use at once.
    */
   public SeekableByteChannel openChannel() {
-    return new TitleChannel(this);
+    return new TitleChannel(this, Long.MAX_VALUE);
   }
 
   /**
@@ -62,8 +58,9 @@ public final class OpenTitle implements AutoCloseable {
    * demonstrations and load tests. Calling it again is a seek; reading a channel takes over.
    */
   public void playByClock(int piece) {
-    Arguments.checkRange("piece", piece, 0, manifest.getPieceCount() - 1);
-    session.playByClock(this, piece);
+    Arguments.checkRange("piece", piece, 0, getTitle().getPieceCount() - 1);
+    metadata.requestManifest();
+    metadata.addManifestListener(() -> session.playByClock(this, piece));
   }
 
   /** Returns false after {@link #close}, and once the title is known to be withdrawn. */
@@ -76,6 +73,7 @@ public final class OpenTitle implements AutoCloseable {
   public void close() {
     isOpen = false;
     grant.close();
+    metadata.close();
     session.closeTitle(this);
   }
 
@@ -83,7 +81,7 @@ public final class OpenTitle implements AutoCloseable {
     if (grant.isWithdrawn()) {
       close();
     } else {
-      session.failReads(this);
+      session.postRead(this, ReadScheduler::failWaiters);
     }
   }
 
@@ -108,9 +106,28 @@ public final class OpenTitle implements AutoCloseable {
     return 8_000 * session.getDownlinkLimitBytesPerMs();
   }
 
-  /** Returns the verified manifest. */
+  /** Returns the digest that identifies the title's content, as 64 hexadecimal digits. */
+  public String getManifestDigest() {
+    return getDescriptor().manifestDigest();
+  }
+
+  /**
+   * Returns the verified manifest. A title opens without a large one, so this may block like a
+   * read.
+   *
+   * @throws UncheckedIOException if that read fails
+   */
   public Manifest getManifest() {
-    return manifest;
+    try {
+      Manifest manifest = metadata.findManifest();
+      return manifest != null ? manifest : metadata.awaitManifest();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  TitleMetadata getMetadata() {
+    return metadata;
   }
 
   Duration getReadTimeout() {
@@ -122,30 +139,50 @@ public final class OpenTitle implements AutoCloseable {
   }
 
   /**
-   * See {@link ReadScheduler#requestPiece}. After cancelling it, call {@link #onRequestCancelled}.
+   * See {@link ReadScheduler#requestBytes}. After cancelling it, call {@link #onRequestCancelled}.
    */
-  CompletableFuture<Optional<byte[]>> requestPiece(long position) {
-    byte[] bytes = readPieces.findPiece((int) (position / getTitle().pieceBytes()));
+  CompletableFuture<Optional<VerifiedBytes>> requestBytes(
+      TitleChannel reader, long position, long endPosition) {
+    int piece = (int) (position / getTitle().pieceBytes());
+    byte[] bytes = readPieces.findPiece(piece);
     if (bytes == null) {
-      return session.requestPiece(this, position);
+      var read = new ReadScheduler.Read(reader, position, endPosition, new CompletableFuture<>());
+      session.requestBytes(this, read);
+      return read.result();
     }
-    recordRead(position, false);
-    return CompletableFuture.completedFuture(Optional.of(bytes));
+    recordRead(reader, position, 0);
+    return CompletableFuture.completedFuture(Optional.of(wrapPiece(piece, bytes)));
   }
 
   void onRequestCancelled() {
-    session.onRequestCancelled();
+    session.postRead(this, ReadScheduler::removeFailedReads);
   }
 
-  void recordRead(long position, boolean isClosing) {
-    session.recordRead(this, position, isClosing);
+  void recordRead(TitleChannel reader, long position, int byteCount) {
+    session.postRead(this, (reads, nowMs) -> reads.recordRead(reader, position, byteCount, nowMs));
   }
 
-  /** Returns the piece for which a request gave {@code result}; nothing if its file is damaged. */
-  Optional<byte[]> readPiece(int piece, Optional<byte[]> result) {
-    Optional<byte[]> bytes =
-        result.or(() -> session.readCachedPiece(getTitle().id(), manifest, piece));
-    bytes.ifPresent(verified -> readPieces.putPiece(piece, verified));
-    return bytes;
+  void recordClose(TitleChannel reader, long position, int byteCount) {
+    session.postRead(this, (reads, nowMs) -> reads.recordClose(reader, position, byteCount, nowMs));
+  }
+
+  /**
+   * Returns the bytes for which a request gave {@code result}; nothing if their file is damaged.
+   */
+  Optional<VerifiedBytes> readBytes(int piece, Optional<VerifiedBytes> result) {
+    Optional<VerifiedBytes> verified =
+        result.or(() ->
+            session
+                .readCachedPiece(getTitle().id(), getManifest(), piece)
+                .map(bytes -> wrapPiece(piece, bytes)));
+    verified
+        .map(VerifiedBytes::bytes)
+        .filter(bytes -> bytes.length == getTitle().getPieceLength(piece))
+        .ifPresent(bytes -> readPieces.putPiece(piece, bytes));
+    return verified;
+  }
+
+  private VerifiedBytes wrapPiece(int piece, byte[] bytes) {
+    return new VerifiedBytes((long) piece * getTitle().pieceBytes(), bytes);
   }
 }

@@ -4,6 +4,7 @@ import com.sowatch.client.ViewerListener.Outcome;
 import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.Source;
 import com.sowatch.client.logic.Transfer;
+import com.sowatch.client.logic.TransferEnvironment.CorruptBlock;
 import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.client.transfer.Download;
 import com.sowatch.client.transfer.Downloader;
@@ -11,22 +12,65 @@ import com.sowatch.client.transfer.PeerPaths;
 import com.sowatch.client.transfer.SourceAddress;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Title;
 import com.sowatch.protocol.auth.TicketText;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.http.PieceProtocol;
 import com.sowatch.source.runtime.AgentDriver;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the agent's transfers: download, then stitch, hash and store. Call it on the event loop. */
+/**
+ * Runs the agent's transfers. It verifies blocks as they arrive if it has their hashes, and else
+ * the whole piece at the end. It stores complete pieces. Call it on the event loop.
+ */
 final class PieceTransfers {
   /** Receives the ends of transfers, each as an event of the agent's driver. */
   interface Receiver {
     void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs);
 
     void onTransferFinished(Transfer transfer, boolean isVerified, long nowMs);
+
+    /**
+     * More blocks of the open title's {@code piece} may be readable. It must not call the agent.
+     */
+    void onBlocksVerified(int piece);
+  }
+
+  /** The state of one transfer. */
+  static final class Fetch {
+    private final Download download;
+    private final Supplier<@Nullable Manifest> manifest;
+
+    /** Null for a copy. */
+    private final @Nullable BlockCache blocks;
+
+    private boolean isDownloaded;
+
+    /** Its result is being computed or posted. */
+    private boolean isFinishing;
+
+    private byte[] verifiedBytes = new byte[0];
+    @Nullable CorruptBlock corruptBlock;
+    boolean isPieceComplete;
+    boolean wasStoreTried;
+    boolean isPieceStored;
+
+    private Fetch(
+        Download download, Supplier<@Nullable Manifest> manifest, @Nullable BlockCache blocks) {
+      this.download = download;
+      this.manifest = manifest;
+      this.blocks = blocks;
+    }
+
+    /** Returns the bytes of a verified transfer and its previous ones, at their own offsets. */
+    byte[] getVerifiedBytes() {
+      return verifiedBytes;
+    }
   }
 
   private final AgentDriver driver;
@@ -36,10 +80,8 @@ final class PieceTransfers {
   private final ViewerListener listener;
   private final ViewerInterceptor interceptor;
   private final Receiver receiver;
-  private final Set<Transfer> activeTransfers = new HashSet<>();
-
-  /** The transfer that is being reported as finished, if its piece is only in memory. */
-  private @Nullable Transfer unstoredTransfer;
+  private final Set<Transfer> activeTransfers = new LinkedHashSet<>();
+  private long startedCount;
 
   PieceTransfers(
       AgentDriver driver,
@@ -58,11 +100,33 @@ final class PieceTransfers {
     this.receiver = receiver;
   }
 
-  static Download getDownload(Transfer transfer) {
-    return (Download) Objects.requireNonNull(transfer.getAttachment());
+  static Fetch getFetch(Transfer transfer) {
+    return (Fetch) Objects.requireNonNull(transfer.getAttachment());
   }
 
-  void startTransfer(Transfer transfer, Manifest manifest, String accessPass) {
+  static Download getDownload(Transfer transfer) {
+    return getFetch(transfer).download;
+  }
+
+  /** Returns the offset of the first of the transfer's previous ones, or else its own. */
+  static int findStartOffset(Transfer transfer) {
+    Transfer previous = transfer.getPrevious();
+    return previous == null ? transfer.getOffset() : findStartOffset(previous);
+  }
+
+  void startCopy(Transfer transfer, Manifest manifest, String accessPass) {
+    startTransfer(transfer, () -> manifest, null, accessPass);
+  }
+
+  void startTransfer(Transfer transfer, BlockCache blocks, String accessPass) {
+    startTransfer(transfer, blocks.getMetadata()::findManifest, blocks, accessPass);
+  }
+
+  private void startTransfer(
+      Transfer transfer,
+      Supplier<@Nullable Manifest> manifest,
+      @Nullable BlockCache blocks,
+      String accessPass) {
     Ticket ticket = transfer.getTicket();
     Source source = transfer.getSource();
     Path path = source.getPath();
@@ -76,10 +140,15 @@ final class PieceTransfers {
                 ? PieceProtocol.PASS_PREFIX + accessPass
                 : PieceProtocol.TICKET_PREFIX + TicketText.formatTicket(ticket),
             transfer.getOffset(),
-            transfer.getTitle().getPieceLength(transfer.getPiece()),
-            failure ->
-                driver.postEvent(nowMs -> onDownloadEnded(transfer, manifest, failure, nowMs)));
-    transfer.setAttachment(download);
+            transfer.getOffset() + transfer.getLength(),
+            failure -> driver.postEvent(nowMs -> onDownloadEnded(transfer, failure, nowMs)));
+    if (!isEndOfPiece(transfer)) {
+      download.requestRange(transfer.getOffset());
+    }
+    download.setProgressListener(() -> verifyBlocks(transfer));
+    transfer.setAttachment(new Fetch(download, manifest, blocks));
+    startedCount++;
+    requestNeededHashes(transfer);
     activeTransfers.add(transfer);
     interceptor.onTransferStarted(transfer);
     if (path == null) {
@@ -93,14 +162,53 @@ final class PieceTransfers {
     return activeTransfers.isEmpty();
   }
 
+  long getStartedCount() {
+    return startedCount;
+  }
+
+  /** Returns whether a transfer of the open title's {@code piece} is running. */
+  boolean isTransferring(int piece) {
+    return activeTransfers.stream()
+        .anyMatch(transfer -> !transfer.isCopy() && transfer.getPiece() == piece);
+  }
+
+  /**
+   * Returns the start of the first block from {@code offset} that ends a received but unfinished
+   * transfer, or past the end. A reader gets it after that, so what it has read is counted and
+   * cached.
+   */
+  int findWithheldOffset(int piece, int offset) {
+    return activeTransfers.stream()
+        .filter(transfer ->
+            !transfer.isCopy()
+                && transfer.getPiece() == piece
+                && getDownload(transfer).getReceivedBytes() == transfer.getLength())
+        .mapToInt(transfer ->
+            (transfer.getOffset() + transfer.getLength() - 1)
+                / Title.BLOCK_BYTES
+                * Title.BLOCK_BYTES)
+        .filter(lastOffset -> lastOffset >= offset)
+        .min()
+        .orElse(Integer.MAX_VALUE);
+  }
+
+  /** Call when hashes or the manifest have arrived, or a request for hashes has failed. */
+  void checkTransfers() {
+    for (Transfer transfer : List.copyOf(activeTransfers)) {
+      requestNeededHashes(transfer);
+      verifyBlocks(transfer);
+      tryFinishTransfer(transfer);
+    }
+  }
+
   void cancelTransfer(Transfer transfer) {
     getDownload(transfer).cancel();
     endTransfer(transfer, Outcome.CANCELLED, null);
+    receiver.onBlocksVerified(transfer.getPiece());
   }
 
-  private void onDownloadEnded(
-      Transfer transfer, Manifest manifest, @Nullable FailureKind failure, long nowMs) {
-    if (!activeTransfers.contains(transfer)) {
+  private void onDownloadEnded(Transfer transfer, @Nullable FailureKind failure, long nowMs) {
+    if (!activeTransfers.contains(transfer) || getFetch(transfer).isFinishing) {
       return;
     }
     if (failure != null) {
@@ -108,31 +216,97 @@ final class PieceTransfers {
       receiver.onTransferFailed(transfer, failure, nowMs);
       return;
     }
+    getFetch(transfer).isDownloaded = true;
+    verifyBlocks(transfer);
+    tryFinishTransfer(transfer);
+  }
+
+  /** A whole piece needs none once the manifest is there, so prefetching asks no server. */
+  private static void requestNeededHashes(Transfer transfer) {
+    Fetch fetch = getFetch(transfer);
+    if (fetch.blocks != null && (!isWholePiece(transfer) || fetch.manifest.get() == null)) {
+      fetch.blocks.requestHashes(transfer.getPiece());
+    }
+  }
+
+  private void verifyBlocks(Transfer transfer) {
+    Fetch fetch = getFetch(transfer);
+    if (fetch.blocks == null
+        || fetch.isFinishing
+        || fetch.blocks.findPiece(transfer.getPiece()) == null) {
+      return;
+    }
+    fetch.corruptBlock = fetch.blocks.verifyBlocks(transfer);
+    if (fetch.corruptBlock != null) {
+      fetch.isFinishing = true;
+      fetch.download.cancel();
+      driver.postEvent(nowMs -> finishTransfer(transfer, false, nowMs));
+    }
+    receiver.onBlocksVerified(transfer.getPiece());
+  }
+
+  /** A downloaded transfer waits for its hashes or, if it is a whole piece, for the manifest. */
+  private void tryFinishTransfer(Transfer transfer) {
+    Fetch fetch = getFetch(transfer);
+    if (!fetch.isDownloaded || fetch.isFinishing) {
+      return;
+    }
+    Manifest manifest = fetch.manifest.get();
+    PartialPiece partial =
+        fetch.blocks == null ? null : fetch.blocks.findPiece(transfer.getPiece());
+    boolean areBlocksVerified =
+        partial != null
+            && partial.findMissingBlock(findStartOffset(transfer))
+                >= transfer.getOffset() + transfer.getLength();
+    if (!areBlocksVerified && (manifest == null || !isWholePiece(transfer))) {
+      return;
+    }
+    fetch.isFinishing = true;
+    boolean areAllVerified = partial != null && partial.isComplete();
+    fetch.isPieceComplete = areAllVerified || !areBlocksVerified;
+    fetch.verifiedBytes =
+        partial != null && areAllVerified ? partial.joinAllBlocks() : stitchSegments(transfer);
+    if (manifest == null || !fetch.isPieceComplete) {
+      driver.postEvent(nowMs -> finishTransfer(transfer, true, nowMs));
+      return;
+    }
     PieceId id = new PieceId(transfer.getTitle().id(), transfer.getPiece());
     var unused =
         cacheWriter
-            .verifyAndStore(id, manifest, stitchSegments(transfer))
+            .verifyAndStore(id, manifest, fetch.verifiedBytes)
             .thenAccept(result ->
-                driver.postEvent(storedMs -> finishTransfer(transfer, id, result, storedMs)));
+                driver.postEvent(storedMs -> finishStore(transfer, id, result, storedMs)));
   }
 
-  private void finishTransfer(
-      Transfer transfer, PieceId id, CacheWriter.Result result, long nowMs) {
+  private void finishStore(Transfer transfer, PieceId id, CacheWriter.Result result, long nowMs) {
     cacheWriter.applyResult(result);
-    if (endTransfer(transfer, result.isVerified() ? Outcome.VERIFIED : Outcome.REJECTED, null)) {
-      unstoredTransfer = result.isStored() ? null : transfer;
-      receiver.onTransferFinished(transfer, result.isVerified(), nowMs);
-      unstoredTransfer = null;
+    Fetch fetch = getFetch(transfer);
+    fetch.isPieceStored = result.isStored();
+    fetch.wasStoreTried = true;
+    if (!result.isVerified() && fetch.blocks != null) {
+      fetch.blocks.removePiece(id.piece());
     }
+    finishTransfer(transfer, result.isVerified(), nowMs);
     cacheWriter.endStore(id);
   }
 
-  /** Call from within {@link Receiver#onTransferFinished}. */
-  boolean isPieceStored(Transfer transfer) {
-    return transfer != unstoredTransfer;
+  private void finishTransfer(Transfer transfer, boolean isVerified, long nowMs) {
+    if (endTransfer(transfer, isVerified ? Outcome.VERIFIED : Outcome.REJECTED, null)) {
+      receiver.onTransferFinished(transfer, isVerified, nowMs);
+      receiver.onBlocksVerified(transfer.getPiece());
+    }
   }
 
-  /** Copies the earlier segments into the array of the last one, and returns that whole piece. */
+  private static boolean isWholePiece(Transfer transfer) {
+    return findStartOffset(transfer) == 0 && isEndOfPiece(transfer);
+  }
+
+  private static boolean isEndOfPiece(Transfer transfer) {
+    return transfer.getOffset() + transfer.getLength()
+        == transfer.getTitle().getPieceLength(transfer.getPiece());
+  }
+
+  /** Copies the earlier segments into the array of the last one, and returns that array. */
   private static byte[] stitchSegments(Transfer last) {
     byte[] piece = getDownload(last).getBytes();
     int endOffset = last.getOffset();

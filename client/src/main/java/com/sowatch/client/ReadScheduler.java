@@ -8,14 +8,14 @@ import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Track;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the agent where the readers are, and hands them their pieces. Call it on the event loop.
+ * Tells the agent where the readers are, and hands them verified bytes. Call it on the event loop.
  */
 final class ReadScheduler implements MemoryCache {
   /** The memory for pieces that the disk cannot take. */
@@ -23,24 +23,41 @@ final class ReadScheduler implements MemoryCache {
 
   private static final int MAX_UNSTORED_PIECE_COUNT = 1_024;
 
-  private record Waiter(int piece, long position, CompletableFuture<Optional<byte[]>> result) {}
+  /**
+   * A request that had to wait. Once served, it still stands for its reader's need of the following
+   * blocks, until that reader leaves the piece or the piece's job ends.
+   */
+  record Read(
+      Object reader,
+      long position,
+      long endPosition,
+      CompletableFuture<Optional<VerifiedBytes>> result) {
+    boolean isWaiting() {
+      return !result.isDone();
+    }
+  }
 
   private final ViewerAgent agent;
   private final PieceInventory inventory;
   private final Title title;
   private final List<Track> tracks;
   private final RecentPieces unstoredPieces;
-  private final List<Waiter> waiters = new ArrayList<>();
+  private final BlockCache blocks;
+  private final List<Read> reads = new ArrayList<>();
   private boolean isFollowingReaders;
   private boolean isDiskFailing;
 
   /** Joins the swarm, and offers the cached pieces, without fetching any. */
-  ReadScheduler(
-      ViewerAgent agent, PieceInventory inventory, Title title, List<Track> tracks, long nowMs) {
+  ReadScheduler(ViewerAgent agent, PieceInventory inventory, BlockCache blocks, long nowMs) {
     this.agent = agent;
     this.inventory = inventory;
-    this.title = title;
-    this.tracks = tracks;
+    this.blocks = blocks;
+    title = blocks.getMetadata().getDescriptor().title();
+    List<Track> indexedTracks = blocks.getMetadata().getTracks();
+    tracks =
+        indexedTracks.isEmpty()
+            ? List.of(new Track(0, title.getPieceCount(), title.pieceDurationMs()))
+            : indexedTracks;
     unstoredPieces =
         new RecentPieces(
             Numbers.clamp(MAX_UNSTORED_BYTES / title.pieceBytes(), 4, MAX_UNSTORED_PIECE_COUNT));
@@ -51,58 +68,103 @@ final class ReadScheduler implements MemoryCache {
   void playByClock(int piece, long nowMs) {
     isFollowingReaders = false;
     agent.play(title, piece, nowMs);
-    for (Waiter waiter : waiters) {
-      followReaders(nowMs);
-      agent.awaitPiece(waiter.position(), nowMs);
-    }
+    renewWaits(nowMs);
   }
 
-  /**
-   * Completes {@code result} with the piece at {@code position}, or with nothing if it is on disk.
-   */
-  void requestPiece(long position, CompletableFuture<Optional<byte[]>> result, long nowMs) {
+  /** Completes the read with bytes at its position, or with nothing if its piece is on disk. */
+  void requestBytes(Read read, long nowMs) {
     followReaders(nowMs);
-    int piece = (int) (position / title.pieceBytes());
-    byte[] bytes = unstoredPieces.findPiece(piece);
+    int piece = getPiece(read);
+    releaseReads(other -> other.reader() == read.reader() && getPiece(other) != piece, nowMs);
+    VerifiedBytes bytes = findBytes(read.position());
     if (bytes != null || inventory.containsPiece(title.id(), piece)) {
-      agent.recordRead(position, nowMs);
-      result.complete(Optional.ofNullable(bytes));
+      agent.recordRead(read.position(), nowMs);
+      read.result().complete(Optional.ofNullable(bytes));
     } else {
-      waiters.add(new Waiter(piece, position, result));
-      agent.awaitPiece(position, nowMs);
+      reads.removeIf(other -> other.reader() == read.reader() && !other.result().isCancelled());
+      reads.add(read);
+      announceRead(read, nowMs);
     }
   }
 
-  void recordRead(long position, boolean isClosing, long nowMs) {
-    if (!isClosing) {
-      followReaders(nowMs);
-      agent.recordRead(position, nowMs);
-    } else if (isFollowingReaders) {
+  /** {@code reader} has consumed {@code byteCount} bytes since its previous report. */
+  void recordRead(Object reader, long position, int byteCount, long nowMs) {
+    followReaders(nowMs);
+    releaseReads(
+        read -> read.reader() == reader && getPiece(read) != position / title.pieceBytes(), nowMs);
+    agent.recordRead(position, nowMs);
+    agent.countReadBytes(position, byteCount);
+  }
+
+  /** As {@link #recordRead}, for a reader that has closed. {@code position} may be -1. */
+  void recordClose(Object reader, long position, int byteCount, long nowMs) {
+    if (isFollowingReaders && position >= 0) {
       agent.recordClose(position, nowMs);
+      agent.countReadBytes(position, byteCount);
+    }
+    releaseReads(read -> read.reader() == reader, nowMs);
+  }
+
+  /** It does not call the agent. */
+  void serveReads(int piece) {
+    for (Read read : reads) {
+      VerifiedBytes bytes =
+          read.isWaiting() && getPiece(read) == piece ? findBytes(read.position()) : null;
+      if (bytes != null) {
+        read.result().complete(Optional.of(bytes));
+      }
     }
   }
 
+  /** The piece's job may have begun while only whole pieces could be verified. */
+  void onHashesChanged(int piece, long nowMs) {
+    serveReads(piece);
+    if (blocks.findPiece(piece) != null) {
+      reads.stream()
+          .filter(read -> read.isWaiting() && getPiece(read) == piece)
+          .findFirst()
+          .ifPresent(read -> announceRead(read, nowMs));
+    }
+  }
+
+  /** {@code isStored} is false if the disk has failed. */
   void onPieceAccepted(int piece, byte[] bytes, boolean isStored) {
     isDiskFailing = !isStored;
     if (isMemoryNeeded() && isFollowingReaders) {
       unstoredPieces.putPiece(piece, bytes);
     }
-    waiters.removeIf(
-        waiter -> waiter.piece() == piece && waiter.result().complete(Optional.of(bytes)));
+    blocks.removePiece(piece);
+    var result = Optional.of(new VerifiedBytes((long) piece * title.pieceBytes(), bytes));
+    reads.stream()
+        .filter(read -> getPiece(read) == piece)
+        .forEach(read -> read.result().complete(result));
+  }
+
+  /**
+   * Tells the agent of the readers whose jobs have ended before their bytes. Returns whether there
+   * was one.
+   */
+  boolean renewWaits(long nowMs) {
+    reads.removeIf(read -> !read.isWaiting() && !agent.isAwaited(getPiece(read)));
+    boolean hasRenewed = false;
+    for (Read read : reads) {
+      if (read.isWaiting() && !agent.isAwaited(getPiece(read))) {
+        followReaders(nowMs);
+        announceRead(read, nowMs);
+        hasRenewed = true;
+      }
+    }
+    return hasRenewed;
   }
 
   /** Call after a request has been cancelled. */
-  void removeFinishedWaiters(long nowMs) {
-    Set<Integer> abandonedPieces = new HashSet<>();
-    waiters.forEach(waiter -> abandonedPieces.add(waiter.piece()));
-    waiters.removeIf(waiter -> waiter.result().isDone());
-    waiters.forEach(waiter -> abandonedPieces.remove(waiter.piece()));
-    abandonedPieces.forEach(piece -> agent.abandonPiece(piece, nowMs));
+  void removeFailedReads(long nowMs) {
+    releaseReads(read -> read.result().isCompletedExceptionally(), nowMs);
   }
 
   void failWaiters(long nowMs) {
     completeWaitersExceptionally();
-    removeFinishedWaiters(nowMs);
+    removeFailedReads(nowMs);
   }
 
   /** Fails the waiting readers, and stops fetching. */
@@ -113,7 +175,32 @@ final class ReadScheduler implements MemoryCache {
 
   @Override
   public boolean containsPiece(int piece) {
-    return unstoredPieces.containsPiece(piece);
+    PartialPiece partial = blocks.findPiece(piece);
+    return unstoredPieces.containsPiece(piece) || (partial != null && partial.isComplete());
+  }
+
+  @Override
+  public boolean canVerifyBlocks(int piece) {
+    return blocks.canVerifyBlocks(piece);
+  }
+
+  @Override
+  public int findMissingBlock(int piece, int offset) {
+    PartialPiece partial = blocks.findPiece(piece);
+    return partial == null
+        ? MemoryCache.super.findMissingBlock(piece, offset)
+        : partial.findMissingBlock(offset);
+  }
+
+  @Override
+  public int findVerifiedBlock(int piece, int offset) {
+    PartialPiece partial = blocks.findPiece(piece);
+    return partial == null ? Integer.MAX_VALUE : partial.findVerifiedBlock(offset);
+  }
+
+  @Override
+  public List<Integer> listPartialPieces() {
+    return blocks.listPieces(partial -> partial.countVerifiedBlocks() > 0 && !partial.isComplete());
   }
 
   @Override
@@ -134,6 +221,39 @@ final class ReadScheduler implements MemoryCache {
   }
 
   private void completeWaitersExceptionally() {
-    waiters.forEach(waiter -> waiter.result().completeExceptionally(new ClosedChannelException()));
+    reads.forEach(read -> read.result().completeExceptionally(new ClosedChannelException()));
+  }
+
+  private void announceRead(Read read, long nowMs) {
+    blocks.requestHashes(getPiece(read));
+    agent.awaitBytes(read.position(), read.endPosition(), nowMs);
+  }
+
+  /** Removes reads, and tells the agent of each piece that no reader needs any longer. */
+  private void releaseReads(Predicate<Read> filter, long nowMs) {
+    for (Read read : reads.stream().filter(filter).toList()) {
+      reads.remove(read);
+      int piece = getPiece(read);
+      if (!isFollowingReaders || reads.stream().anyMatch(other -> getPiece(other) == piece)) {
+        continue;
+      }
+      if (read.result().isCompletedExceptionally()) {
+        agent.abandonPiece(piece, nowMs);
+      } else {
+        agent.releasePiece(piece, nowMs);
+      }
+    }
+  }
+
+  private @Nullable VerifiedBytes findBytes(long position) {
+    int piece = (int) (position / title.pieceBytes());
+    byte[] bytes = unstoredPieces.findPiece(piece);
+    return bytes == null
+        ? blocks.findBytes(position)
+        : new VerifiedBytes((long) piece * title.pieceBytes(), bytes);
+  }
+
+  private int getPiece(Read read) {
+    return (int) (read.position() / title.pieceBytes());
   }
 }

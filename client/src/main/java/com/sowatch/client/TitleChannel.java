@@ -14,9 +14,12 @@ import java.nio.channels.SeekableByteChannel;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** A read-only view of a title with its own position. It keeps the current piece in memory. */
+/**
+ * A read-only view of a title with its own position. It keeps the latest piece or blocks in memory.
+ */
 final class TitleChannel implements SeekableByteChannel {
   /**
    * The scheduler learns of a reader's progress within a piece after this many bytes, or this long.
@@ -27,8 +30,9 @@ final class TitleChannel implements SeekableByteChannel {
 
   private final OpenTitle openTitle;
   private final Title title;
+  private final long endPosition;
   private volatile boolean isOpen = true;
-  private volatile @Nullable CompletableFuture<Optional<byte[]>> pendingRequest;
+  private volatile @Nullable CompletableFuture<Optional<VerifiedBytes>> pendingRequest;
   private long position;
 
   /** The position of the last byte read, if it is yet to be reported; else -1. */
@@ -36,10 +40,12 @@ final class TitleChannel implements SeekableByteChannel {
 
   private long reportedPosition;
   private long reportedMs;
-  private int loadedPiece = -1;
-  private byte[] loadedBytes = new byte[0];
+  private final AtomicInteger unreportedBytes = new AtomicInteger();
+  private VerifiedBytes loaded = VerifiedBytes.NONE;
 
-  TitleChannel(OpenTitle openTitle) {
+  /** The reader is expected to stop at {@code endPosition}. */
+  TitleChannel(OpenTitle openTitle, long endPosition) {
+    this.endPosition = endPosition;
     this.openTitle = openTitle;
     title = openTitle.getTitle();
   }
@@ -53,18 +59,15 @@ final class TitleChannel implements SeekableByteChannel {
     if (!destination.hasRemaining()) {
       return 0;
     }
-    int piece = (int) (position / title.pieceBytes());
-    if (piece != loadedPiece) {
-      loadedBytes = loadPiece(piece);
-      loadedPiece = piece;
-      reportedPosition = position;
-      reportedMs = MonotonicClock.readMs();
+    if (!loaded.containsPosition(position)) {
+      loaded = loadBytes(position < endPosition ? endPosition : position + destination.remaining());
     }
     openTitle.awaitAccess(this);
     checkOpen();
-    int offset = (int) (position % title.pieceBytes());
-    int length = Math.min(destination.remaining(), loadedBytes.length - offset);
-    destination.put(loadedBytes, offset, length);
+    int offset = (int) (position - loaded.position());
+    int length = Math.min(destination.remaining(), loaded.bytes().length - offset);
+    destination.put(loaded.bytes(), offset, length);
+    unreportedBytes.addAndGet(length);
     position += length;
     reportProgress();
     return length;
@@ -77,7 +80,7 @@ final class TitleChannel implements SeekableByteChannel {
       unreportedPosition = position - 1;
       return;
     }
-    openTitle.recordRead(position - 1, false);
+    openTitle.recordRead(this, position - 1, unreportedBytes.getAndSet(0));
     unreportedPosition = -1;
     reportedPosition = position;
     reportedMs = nowMs;
@@ -123,29 +126,32 @@ final class TitleChannel implements SeekableByteChannel {
   /** Also ends a read that is blocked in another thread. */
   @Override
   public void close() {
+    boolean wasOpen = isOpen;
     isOpen = false;
-    CompletableFuture<Optional<byte[]>> request = pendingRequest;
+    CompletableFuture<Optional<VerifiedBytes>> request = pendingRequest;
     if (request != null) {
       request.cancel(false);
     }
     long lastPosition = unreportedPosition;
     unreportedPosition = -1;
-    if (lastPosition >= 0) {
-      openTitle.recordRead(lastPosition, true);
+    if (wasOpen) {
+      openTitle.recordClose(this, lastPosition, unreportedBytes.getAndSet(0));
     }
   }
 
-  private byte[] loadPiece(int piece) throws IOException {
+  private VerifiedBytes loadBytes(long readEndPosition) throws IOException {
+    int piece = (int) (position / title.pieceBytes());
     unreportedPosition = -1;
     while (true) {
-      CompletableFuture<Optional<byte[]>> request = openTitle.requestPiece(position);
+      CompletableFuture<Optional<VerifiedBytes>> request =
+          openTitle.requestBytes(this, position, readEndPosition);
       pendingRequest = request;
       if (!isOpen) {
         request.cancel(false);
       }
       try {
-        Optional<byte[]> bytes =
-            openTitle.readPiece(piece, Futures.awaitResult(request, openTitle.getReadTimeout()));
+        Optional<VerifiedBytes> bytes =
+            openTitle.readBytes(piece, Futures.awaitResult(request, openTitle.getReadTimeout()));
         if (bytes.isPresent()) {
           return bytes.get();
         }

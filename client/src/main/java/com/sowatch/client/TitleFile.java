@@ -1,9 +1,8 @@
 package com.sowatch.client;
 
 /**
- * A file of a title.
+ * One file of a title.
  *
- * @param path relative, with {@code /} as the separator; the title's name if it is a single file
- * @param manifestBytes how many leading bytes are stored in the manifest, and need no download
+ * @param path relative, with {@code /} as the separator; a single file's is the title's name
  */
-public record TitleFile(String path, long byteCount, int manifestBytes) {}
+public record TitleFile(String path, long byteCount) {}

@@ -1,58 +1,64 @@
 package com.sowatch.client;
 
+import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.content.FileIndex;
-import com.sowatch.protocol.content.Manifest;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.NoSuchFileException;
-import java.text.Normalizer;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 
-/** The files of a title, as they were published. Thread-safe. */
+/**
+ * The files of a title, as they were published. A look-up may fetch a part of the title's index,
+ * and then blocks and fails as a read does. Thread-safe.
+ */
 public final class TitleFiles {
-  private final Supplier<SeekableByteChannel> titleChannelFactory;
-  private final Map<String, FileIndex.Entry> entriesByPath = new LinkedHashMap<>();
-  private final Map<String, FileIndex.Entry> entriesByNormalPath = new HashMap<>();
-  private final boolean isDirectory;
+  /** Where the files are. Applications do not need it. */
+  public interface Index {
+    boolean isDirectory();
+
+    String getEntryPath();
+
+    List<FileIndex.Entry> listEntries() throws IOException;
+
+    Optional<FileIndex.Entry> findEntry(String path) throws IOException;
+  }
+
+  private final Index index;
+  private final LongFunction<SeekableByteChannel> titleChannelFactory;
 
   /**
    * Applications call {@link OpenTitle#getFiles} instead.
    *
-   * @param titleChannelFactory opens a channel on the title's concatenated pieces
+   * @param titleChannelFactory opens a channel on the title's concatenated pieces, for a reader
+   *     that will stop at the given position
    */
-  public TitleFiles(
-      String titleName, Manifest manifest, Supplier<SeekableByteChannel> titleChannelFactory) {
+  public TitleFiles(Index index, LongFunction<SeekableByteChannel> titleChannelFactory) {
+    this.index = index;
     this.titleChannelFactory = titleChannelFactory;
-    FileIndex index = manifest.findFileIndex();
-    isDirectory = index != null;
-    List<FileIndex.Entry> entries =
-        index != null
-            ? index.files()
-            : List.of(
-                new FileIndex.Entry(titleName, ByteBuffer.allocate(0), 0, manifest.getByteCount()));
-    entries.forEach(entry -> entriesByPath.put(entry.path(), entry));
-    entries.forEach(entry -> entriesByNormalPath.putIfAbsent(normalizePath(entry.path()), entry));
   }
 
   /** Returns true for an HLS or DASH title, and false for a single file. */
   public boolean isDirectory() {
-    return isDirectory;
+    return index.isDirectory();
   }
 
-  /** Returns every file, beginning with the one that a player opens: the master playlist or MPD. */
-  public List<TitleFile> listFiles() {
-    return entriesByPath.values().stream().map(TitleFiles::describeEntry).toList();
+  /**
+   * Returns the path of the file that a player opens: the only one, the master playlist or the MPD.
+   */
+  public String getEntryPath() {
+    return index.getEntryPath();
+  }
+
+  /** Returns every file, beginning with that of {@link #getEntryPath}. It needs the whole index. */
+  public List<TitleFile> listFiles() throws IOException {
+    return index.listEntries().stream().map(TitleFiles::describeEntry).toList();
   }
 
   /** Looks up a path that is not percent-encoded, or else a canonically equivalent one. */
-  public Optional<TitleFile> findFile(String path) {
-    return findEntry(path).map(TitleFiles::describeEntry);
+  public Optional<TitleFile> findFile(String path) throws IOException {
+    return index.findEntry(path).map(TitleFiles::describeEntry);
   }
 
   /**
@@ -63,8 +69,19 @@ public final class TitleFiles {
    * @throws AccessRefusedException if the account service has refused to renew the title's grant
    */
   public SeekableByteChannel openFile(String path) throws IOException {
-    FileIndex.Entry entry = findEntry(path).orElseThrow(() -> new NoSuchFileException(path));
-    SeekableByteChannel channel = new TitleFileChannel(entry, titleChannelFactory.get());
+    return openFile(path, Long.MAX_VALUE);
+  }
+
+  /**
+   * As {@link #openFile(String)}, for a reader that expects to stop at {@code endPosition}, as for
+   * a byte range. Later bytes can be read, but less efficiently.
+   */
+  public SeekableByteChannel openFile(String path, long endPosition) throws IOException {
+    Arguments.checkRange("endPosition", endPosition, 0, Long.MAX_VALUE);
+    FileIndex.Entry entry = index.findEntry(path).orElseThrow(() -> new NoSuchFileException(path));
+    long tailBytes = Math.min(endPosition - entry.head().remaining(), entry.tailLength());
+    SeekableByteChannel channel =
+        new TitleFileChannel(entry, titleChannelFactory.apply(entry.tailOffset() + tailBytes));
     try {
       return channel.position(0);
     } catch (IOException e) {
@@ -73,16 +90,7 @@ public final class TitleFiles {
     }
   }
 
-  private Optional<FileIndex.Entry> findEntry(String path) {
-    return Optional.ofNullable(entriesByPath.get(path))
-        .or(() -> Optional.ofNullable(entriesByNormalPath.get(normalizePath(path))));
-  }
-
-  private static String normalizePath(String path) {
-    return Normalizer.normalize(path, Normalizer.Form.NFC);
-  }
-
   private static TitleFile describeEntry(FileIndex.Entry entry) {
-    return new TitleFile(entry.path(), entry.getLength(), entry.head().remaining());
+    return new TitleFile(entry.path(), entry.getLength());
   }
 }

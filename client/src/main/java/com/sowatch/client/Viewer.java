@@ -6,7 +6,6 @@ import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.StateDirectory;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.auth.Credential;
-import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
@@ -99,14 +98,17 @@ public final class Viewer implements AutoCloseable {
     return CloseStack.createOrClose(resources -> new Viewer(options, resources));
   }
 
-  /** Gets the title's descriptor and manifest and joins its swarm. It closes the previous title. */
+  /**
+   * Gets the title's descriptor and the start of its hashes, and joins its swarm. It closes the
+   * previous title.
+   */
   public synchronized OpenTitle openTitle(String name) throws IOException {
     if (isClosed) {
       throw new IllegalStateException("the viewer is closed");
     }
     TitleGrant grant = fetchGrant(name);
     closeTitle();
-    var title = new OpenTitle(session, grant, loadManifest(grant), options.readTimeout);
+    var title = new OpenTitle(session, grant, openMetadata(grant), options.readTimeout);
     // The first exchange says whether the viewer has QUIC, which has usually loaded by now.
     network.quic().join();
     session.joinTitle(title, buildSettings(), start, network.identity().join().getFingerprint());
@@ -153,7 +155,7 @@ public final class Viewer implements AutoCloseable {
     if (fetch != null) {
       fetch.cancel(true);
     }
-    session.getManifests().abortFetches();
+    session.getMetadataProvider().abortFetches();
     synchronized (this) {
       closeTitle();
       resources.close();
@@ -192,11 +194,9 @@ public final class Viewer implements AutoCloseable {
   }
 
   /** Starts the renewals of {@code grant}, and closes it after a failure. */
-  private Manifest loadManifest(TitleGrant grant) throws IOException {
+  private TitleMetadata openMetadata(TitleGrant grant) throws IOException {
     try {
-      Manifest manifest = session.getManifests().loadManifest(grant);
-      grant.checkAccess();
-      return manifest;
+      return TitleMetadata.open(session.getMetadataProvider(), grant, options.readTimeout);
     } catch (IOException | RuntimeException e) {
       grant.close();
       throw e;

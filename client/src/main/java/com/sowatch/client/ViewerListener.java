@@ -6,9 +6,9 @@ import com.sowatch.protocol.Endpoint;
 public interface ViewerListener {
   /** How a transfer ended. */
   enum Outcome {
-    /** It completed a piece that matches the manifest. */
+    /** It completed a piece, or some blocks of one, with the published bytes. */
     VERIFIED,
-    /** It completed a piece that does not match the manifest. */
+    /** It had a corrupt block, or completed a piece that does not match the manifest. */
     REJECTED,
     /** The source refused it or could not be reached. */
     FAILED,
@@ -17,7 +17,7 @@ public interface ViewerListener {
   }
 
   /**
-   * One request for a piece, or for the rest of one.
+   * One request for a piece, or for a part of one.
    *
    * @param isDirect whether a server was asked without an assignment
    * @param isRelayed whether the peer was reached through a relay, which is at {@code
@@ -40,6 +40,6 @@ public interface ViewerListener {
   /** A piece is verified; {@code isLate} if it missed its 4 s deadline. */
   default void onPieceAccepted(int titleId, int piece, boolean isLate) {}
 
-  /** A reader has given up on a piece after its 4 s deadline. */
+  /** A reader has given up on a piece after its 4 s deadline, or has got a part of it that late. */
   default void onPieceMissed(int titleId, int piece) {}
 }

@@ -17,8 +17,6 @@ import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reply;
-import com.sowatch.protocol.Title;
-import com.sowatch.protocol.Track;
 import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.Manifest;
@@ -37,12 +35,12 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,8 +57,6 @@ final class ViewerSession
         ReplyListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewerSession.class);
 
-  private record Playing(OpenTitle title, ReadScheduler reads) {}
-
   private final ViewerBuilder options;
   private final StateDirectory state;
   private final PieceCache cache;
@@ -71,7 +67,7 @@ final class ViewerSession
   private final PieceInventory inventory = new PieceInventory(Integer.MAX_VALUE);
   private final CacheWriter cacheWriter;
   private final Downloader downloader;
-  private final ManifestProvider manifests;
+  private final MetadataProvider metadataProvider;
   private final PeerSockets sockets;
   private final LocalDiscovery discovery;
   private final PeerNetwork network;
@@ -89,7 +85,7 @@ final class ViewerSession
   /** Null until the first descriptor names the trackers. */
   private @Nullable ViewerAgent agent;
 
-  private @Nullable Playing playing;
+  private @Nullable Playback playing;
   private @Nullable Endpoint anyTracker;
   private int loadPercent;
   private long highestSentSequence;
@@ -129,7 +125,7 @@ final class ViewerSession
     cacheWriter =
         new CacheWriter(cache, state::restoreFiles, inventory, options.cacheBytes, diskExecutor);
     downloader = new Downloader(eventLoop, options.localAddress);
-    manifests = new ManifestProvider(eventLoop, downloader, cache, cacheWriter);
+    metadataProvider = new MetadataProvider(eventLoop, downloader, cache, cacheWriter);
     paths =
         new PeerPaths(
             eventLoop,
@@ -148,7 +144,7 @@ final class ViewerSession
         new Uploader(
             network, server, admission, options.slotCount, options.interceptor, this::offerSlots);
     this.network = network;
-    copyGrants = new CopyGrants(options.selectAccount(), manifests::loadManifest, eventLoop);
+    copyGrants = new CopyGrants(options.selectAccount(), metadataProvider::loadManifest, eventLoop);
     transport =
         new FallbackTransport(
             sockets.udp(),
@@ -163,8 +159,8 @@ final class ViewerSession
     return new TitleStatusProbe(eventLoop, downloader);
   }
 
-  ManifestProvider getManifests() {
-    return manifests;
+  MetadataProvider getMetadataProvider() {
+    return metadataProvider;
   }
 
   /** Joins the swarm of {@code title}. The previous title must have been closed. */
@@ -195,20 +191,16 @@ final class ViewerSession
       }
       useGrant(title.getGrant(), nowMs);
       firstTitleSequence = highestSentSequence + 1;
-      cacheWriter.preparePlayback(descriptor.title().id(), title.getManifest());
-      Title layout = descriptor.title();
-      List<Track> tracks = title.getManifest().getTracks();
-      if (tracks.isEmpty()) {
-        tracks = List.of(new Track(0, layout.getPieceCount(), layout.pieceDurationMs()));
-      }
-      playing = new Playing(title, new ReadScheduler(agent, inventory, layout, tracks, nowMs));
+      cacheWriter.preparePlayback(descriptor.title(), descriptor.manifestDigest());
+      playing =
+          new Playback(title, agent, driver, eventLoop, transfers, cacheWriter, inventory, nowMs);
     });
   }
 
   void closeTitle(OpenTitle title) {
     driver.postEvent(nowMs -> {
-      if (playing != null && playing.title() == title) {
-        playing.reads().close(nowMs);
+      if (playing != null && playing.title == title) {
+        playing.close(nowMs);
         playing = null;
         transport.setAccessPass(null);
         evictUnconfirmedTitles();
@@ -218,21 +210,21 @@ final class ViewerSession
 
   void playByClock(OpenTitle title, int piece) {
     driver.postEvent(nowMs -> {
-      if (playing != null && playing.title() == title) {
-        playing.reads().playByClock(piece, nowMs);
+      if (playing != null && playing.title == title) {
+        playing.reads.playByClock(piece, nowMs);
         options.interceptor.onPlay(title.getTitle(), piece);
       }
     });
   }
 
-  /** See {@link ReadScheduler#requestPiece}. */
-  CompletableFuture<Optional<byte[]>> requestPiece(OpenTitle title, long position) {
-    CompletableFuture<Optional<byte[]>> result = new CompletableFuture<>();
+  /** See {@link ReadScheduler#requestBytes}. */
+  void requestBytes(OpenTitle title, ReadScheduler.Read read) {
+    CompletableFuture<?> result = read.result();
     var unused =
         driver
             .submitEvent(nowMs -> {
-              if (playing != null && playing.title() == title && !title.getGrant().isDenied()) {
-                playing.reads().requestPiece(position, result, nowMs);
+              if (playing != null && playing.title == title && !title.getGrant().isDenied()) {
+                playing.reads.requestBytes(read, nowMs);
               } else {
                 result.completeExceptionally(new ClosedChannelException());
               }
@@ -241,30 +233,13 @@ final class ViewerSession
               result.completeExceptionally(error);
               return null;
             });
-    return result;
   }
 
-  void failReads(OpenTitle title) {
+  /** Runs {@code event} with the time, unless {@code title} has been closed. */
+  void postRead(OpenTitle title, ObjLongConsumer<ReadScheduler> event) {
     driver.postEvent(nowMs -> {
-      if (playing != null && playing.title() == title) {
-        playing.reads().failWaiters(nowMs);
-      }
-    });
-  }
-
-  /** A reader has cancelled the result of {@link #requestPiece}. */
-  void onRequestCancelled() {
-    driver.postEvent(nowMs -> {
-      if (playing != null) {
-        playing.reads().removeFinishedWaiters(nowMs);
-      }
-    });
-  }
-
-  void recordRead(OpenTitle title, long position, boolean isClosing) {
-    driver.postEvent(nowMs -> {
-      if (playing != null && playing.title() == title) {
-        playing.reads().recordRead(position, isClosing, nowMs);
+      if (playing != null && playing.title == title) {
+        event.accept(playing.reads, nowMs);
       }
     });
   }
@@ -313,7 +288,7 @@ final class ViewerSession
   /** Adopts the renewed descriptor of {@code title}. */
   void applyGrant(OpenTitle title) {
     driver.postEvent(nowMs -> {
-      if (playing != null && playing.title() == title) {
+      if (playing != null && playing.title == title) {
         useGrant(title.getGrant(), nowMs);
       }
     });
@@ -326,6 +301,7 @@ final class ViewerSession
       if (agent != null) {
         agent.leave(nowMs);
       }
+      cacheWriter.abandonStores();
       downloader.closeIdleConnections();
       paths.closePaths();
       discovery.setLocalEndpoint(null);
@@ -343,7 +319,7 @@ final class ViewerSession
     highestSentSequence = Math.max(highestSentSequence, exchange.sequence());
     copyGrants.recordExchange(exchange);
     if (playing != null) {
-      playing.title().getGrant().recordExchange(exchange.sequence());
+      playing.title.getGrant().recordExchange(exchange.sequence());
     }
     uploader.onExchangeSent(tracker, exchange, transfers.isIdle());
     agentTransport.send(tracker, exchange);
@@ -359,7 +335,7 @@ final class ViewerSession
     if (playing != null
         && reply.sequence() >= firstTitleSequence
         && !copyGrants.mayAnswerCopy(reply)) {
-      playing.title().getGrant().recordReply(reply);
+      playing.title.getGrant().recordReply(reply);
       if (TitleGrant.isStaleWithdrawal(reply)) {
         return; // As after a lost reply, the agent asks the other replicas.
       }
@@ -419,11 +395,11 @@ final class ViewerSession
   public void startTransfer(Transfer transfer) {
     if (transfer.isCopy()) {
       CopyGrants.Grant grant = copyGrants.getGrant();
-      transfers.startTransfer(transfer, grant.manifest(), grant.descriptor().accessPass());
+      transfers.startCopy(transfer, grant.manifest(), grant.descriptor().accessPass());
       return;
     }
-    OpenTitle title = Objects.requireNonNull(playing).title();
-    transfers.startTransfer(transfer, title.getManifest(), title.getDescriptor().accessPass());
+    Playback playback = Objects.requireNonNull(playing);
+    transfers.startTransfer(transfer, playback.blocks, playback.title.getDescriptor().accessPass());
   }
 
   @Override
@@ -441,7 +417,7 @@ final class ViewerSession
 
   @Override
   public void requestDescriptor() {
-    Objects.requireNonNull(playing).title().getGrant().requestUrgentRenewal();
+    Objects.requireNonNull(playing).title.getGrant().requestUrgentRenewal();
   }
 
   @Override
@@ -464,15 +440,19 @@ final class ViewerSession
     uploader.onPieceAccepted();
     options.interceptor.onPieceAccepted(transfer);
     listener.onPieceAccepted(transfer.getTitle().id(), transfer.getPiece(), isLate);
-    byte[] bytes = PieceTransfers.getDownload(transfer).getBytes();
-    Objects.requireNonNull(playing)
-        .reads()
-        .onPieceAccepted(transfer.getPiece(), bytes, isPieceStored(transfer));
+    PieceTransfers.Fetch fetch = PieceTransfers.getFetch(transfer);
+    if (fetch.wasStoreTried) {
+      Objects.requireNonNull(playing)
+          .reads
+          .onPieceAccepted(transfer.getPiece(), fetch.getVerifiedBytes(), fetch.isPieceStored);
+    }
   }
 
   @Override
-  public boolean isPieceStored(Transfer transfer) {
-    return transfers.isPieceStored(transfer);
+  public void onBlocksVerified(int piece) {
+    if (playing != null) {
+      playing.reads.serveReads(piece);
+    }
   }
 
   @Override
@@ -482,8 +462,8 @@ final class ViewerSession
 
   @Override
   public void onTitleWithdrawn(int titleId) {
-    if (playing != null && playing.title().getTitle().id() == titleId) {
-      playing.title().getGrant().recordWithdrawal();
+    if (playing != null && playing.title.getTitle().id() == titleId) {
+      playing.title.getGrant().recordWithdrawal();
     }
   }
 
@@ -541,7 +521,7 @@ final class ViewerSession
   /** Under a new peer id, the cache's title ids may name other content. */
   private void evictUnconfirmedTitles() {
     if (credentials.getPeerId() != grantedPeerId) {
-      int playingTitleId = playing == null ? -1 : playing.title().getTitle().id();
+      int playingTitleId = playing == null ? -1 : playing.title.getTitle().id();
       inventory.evictTitles(titleId -> titleId != playingTitleId);
     }
   }
@@ -563,6 +543,6 @@ final class ViewerSession
       return Long.MAX_VALUE;
     }
     downlinkLimitBytesPerMs = agent.getDownlinkLimitBytesPerMs(nowMs);
-    return agent.poll(nowMs);
+    return playing == null ? agent.poll(nowMs) : playing.pollAgent(nowMs);
   }
 }

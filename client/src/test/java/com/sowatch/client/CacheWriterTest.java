@@ -9,6 +9,7 @@ import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.protocol.RetentionValue;
+import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -50,7 +51,8 @@ class CacheWriterTest implements PieceInventory.Listener {
         .forEach(_ -> hashes.put(Manifest.hashBytes(ByteBuffer.wrap(bytes))));
     manifest = Manifest.fromHashes((long) PIECE_BYTES * PIECE_COUNT, PIECE_BYTES, hashes.array());
     inventory.setListener(this);
-    writer.preparePlayback(1, manifest);
+    writer.preparePlayback(
+        new Title(1, manifest.getByteCount(), manifest.getPieceBytes(), 1), manifest.getDigest());
   }
 
   @Test

@@ -82,7 +82,7 @@ final class FailureAttribution {
   }
 
   /**
-   * Records a copy that failed verification, and returns what to report of its last source. A
+   * Records a copy that failed its piece's hash, and returns what to report of its last source. A
    * stitched copy shows no source's fault until it can be compared with a verified one.
    */
   static @Nullable FailureKind recordCorruptCopy(PieceJob job, Transfer lastSegment) {
@@ -100,6 +100,31 @@ final class FailureAttribution {
             isStitched || source.isServer() ? known.corruptPeer() : source,
             copies));
     return isStitched ? null : FailureKind.CORRUPT;
+  }
+
+  /**
+   * Reports the source of a corrupt block, unless that is the source of {@code rejected}. Returns
+   * what to report of that one.
+   */
+  @Nullable FailureKind recordCorruptBlock(
+      PieceJob job, Transfer rejected, Transfer supplier, long nowMs) {
+    Evidence known = job.getEvidence();
+    Source source = supplier.getSource();
+    job.setEvidence(
+        new Evidence(
+            known.suspicion(),
+            true,
+            source.isServer() ? known.corruptPeer() : source,
+            known.corruptCopies()));
+    if (supplier == rejected) {
+      return FailureKind.CORRUPT;
+    }
+    if (supplier.isDirect()) {
+      directServers.recordFailure(source, FailureKind.CORRUPT, nowMs);
+    } else {
+      selector.discardSource(source, FailureKind.CORRUPT, nowMs);
+    }
+    return null;
   }
 
   /** {@code attempt} has completed the job's piece at the rates of {@code sample}. */

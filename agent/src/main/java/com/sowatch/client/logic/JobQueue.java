@@ -25,6 +25,12 @@ abstract class JobQueue {
   /** No list comes, and the server that is asked instead is so far that a reader would wait. */
   boolean isDirectPathLong;
 
+  /** See {@link SourceSelector#needsPrefetches}. */
+  boolean arePrefetchesNeeded;
+
+  /** The viewer offers slots. */
+  boolean isUploading;
+
   JobQueue(Title title, PieceInventory inventory, LinkEstimator link) {
     this.title = title;
     this.inventory = inventory;
@@ -65,7 +71,15 @@ abstract class JobQueue {
     return piece < title.getPieceCount() && inventory.isPinned(title.id(), piece) ? piece : -1;
   }
 
-  /** Adds the job of a piece that {@link #findEarlyPiece} has returned. */
+  /** Returns a partial piece that is worth completing while the link is idle, or -1. */
+  int findPieceToComplete() {
+    return -1;
+  }
+
+  /**
+   * Adds the job of a piece that {@link #findEarlyPiece} or {@link #findPieceToComplete} has
+   * returned.
+   */
   abstract PieceJob addEarlyJob(int piece, long nowMs);
 
   abstract long estimatePlaybackTimeMs(int piece, long nowMs);

@@ -53,6 +53,10 @@ final class LeaseSchedule {
     return leadMs;
   }
 
+  boolean hasLongLead() {
+    return leadMs > Assignment.DEFAULT_LEAD_MS;
+  }
+
   /** Returns how long before its playback time a piece may be fetched. */
   int getHorizonMs(WindowTiming timing) {
     return Math.max(leadMs, timing.getMinLeadMs() + (window.isWhole() ? 0 : LeaseWindow.FRAME_MS));

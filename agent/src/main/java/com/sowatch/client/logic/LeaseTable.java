@@ -129,6 +129,11 @@ final class LeaseTable implements SourceSelector {
   }
 
   @Override
+  public boolean needsPrefetches() {
+    return leases.stream().anyMatch(lease -> !lease.isServer() || lease.schedule.hasLongLead());
+  }
+
+  @Override
   public int findEarlyPiece() {
     for (LeasedSource lease : leases) {
       if (lease.isEarly() && !lease.isDropped && !lease.isBusy) {
@@ -140,11 +145,7 @@ final class LeaseTable implements SourceSelector {
 
   @Override
   public int getSourceCount() {
-    int count = 0;
-    for (LeasedSource lease : leases) {
-      count += lease.isDropped ? 0 : 1;
-    }
-    return count;
+    return (int) leases.stream().filter(lease -> !lease.isDropped).count();
   }
 
   @Override

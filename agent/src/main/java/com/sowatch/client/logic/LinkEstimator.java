@@ -86,6 +86,11 @@ final class LinkEstimator {
 
   private static final int SLOW_START_VALIDITY_MS = 300_000;
 
+  /** A transfer that lasts this many round trips has left slow start, whatever its length. */
+  private static final int MIN_SAMPLE_ROUND_TRIP_COUNT = 12;
+
+  private static final int MIN_SAMPLE_MS = 600;
+
   private final double slotBytesPerMs;
   private int transferCount;
   private long endedTransferBytes;
@@ -183,6 +188,20 @@ final class LinkEstimator {
     if (sample.concurrency() > MIN_OVERLAP_FACTOR) {
       isOverlapSlow = !isSlotRate(sample.bytesPerMs());
     }
+  }
+
+  /** As {@link #recordSample}, for a few blocks, whose time may be mostly that of round trips. */
+  void recordShortSample(Sample sample, long durationMs) {
+    if (durationMs >= Math.max(MIN_SAMPLE_MS, MIN_SAMPLE_ROUND_TRIP_COUNT * getTrackerRoundTripMs())
+        || (sample.totalBytesPerMs() > totalBytesPerMs
+            && (isMeasured() || isSlotRate(sample.totalBytesPerMs())))) {
+      recordSample(sample);
+    }
+  }
+
+  /** Returns what the link is known to carry. Sources at the slot rate hide any more. */
+  double getCapacityBytesPerMs() {
+    return isSlow() ? totalBytesPerMs : peakBytesPerMs;
   }
 
   /** Takes the {@link TransferEnvironment#getArrivalBytesPerMs} of a completed transfer. */

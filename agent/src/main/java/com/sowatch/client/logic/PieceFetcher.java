@@ -62,12 +62,22 @@ public final class PieceFetcher {
     throw new IllegalStateException("followReaders has not been called for the current playback");
   }
 
+  boolean isAwaitedByReader(int piece) {
+    return queue instanceof ReaderQueue readerQueue && readerQueue.isAwaited(piece);
+  }
+
   /** No reader is blocked on {@code piece} any longer. */
   void abandonPiece(int piece, long nowMs) {
     PieceJob job = findJob(piece);
     if (job != null) {
       recordMiss(job, nowMs);
-      getReaderQueue().abandonJob(job);
+      getReaderQueue().abandonJob(job, nowMs);
+    }
+  }
+
+  void setUploading(boolean isUploading) {
+    if (queue != null) {
+      queue.isUploading = isUploading;
     }
   }
 
@@ -162,10 +172,10 @@ public final class PieceFetcher {
   }
 
   /**
-   * The transfer received its last byte.
+   * The transfer received its last byte, or a corrupt block.
    *
-   * @param isVerified whether the whole piece matches the manifest; if so, it must be stored
-   *     already
+   * @param isVerified whether its bytes and those of its previous transfers are right; a piece that
+   *     they complete must be stored already
    * @return whether the piece was accepted
    */
   public boolean onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
@@ -175,6 +185,12 @@ public final class PieceFetcher {
       return false;
     }
     queue.completeJob(job, nowMs);
+    if (!environment.isPieceComplete(transfer)) {
+      if (usage.countFinishedBlocks(job, nowMs)) {
+        environment.onPieceMissed(queue.title.id(), job.getPiece());
+      }
+      return false;
+    }
     boolean isLate = usage.countAcceptedPiece(job, nowMs);
     environment.onPieceAccepted(transfer, isLate);
     if (environment.isPieceStored(transfer)) {
@@ -194,6 +210,7 @@ public final class PieceFetcher {
     int sourceCount = link.canOverlapPrefetches(title.pieceBytes()) ? selector.getSourceCount() : 1;
     current.isDirectPathLong =
         link.isServerDistant() && nowMs >= selector.findListTimeoutMs(title.id(), -1, nowMs);
+    current.arePrefetchesNeeded = current.hasPrefetches() && selector.needsPrefetches();
     long nextMs = current.updateJobs(selector.getLeadMs(), sourceCount, nowMs);
     if (current.getSlotCount() > previousSlotCount) {
       selector.requestSources();
@@ -209,6 +226,8 @@ public final class PieceFetcher {
       nextMs = Math.min(nextMs, runner.pollHedge(job, nowMs));
     }
     startEarlyTransfer(current, nowMs);
+    startSpareTransfer(
+        current, isTransferring() ? -1 : current.findPieceToComplete(), nowMs, nowMs);
     for (PieceJob job : current.jobs) {
       nextMs = Math.min(nextMs, runner.findNextCheckMs(job, nowMs));
     }
@@ -227,9 +246,6 @@ public final class PieceFetcher {
     return choice.retryMs();
   }
 
-  /**
-   * The job exists only once it has a transfer, so that it never stands for the viewer's demand.
-   */
   private void startEarlyTransfer(JobQueue current, long nowMs) {
     int firstPiece = selector.findEarlyPiece();
     int piece =
@@ -237,8 +253,16 @@ public final class PieceFetcher {
             ? -1
             : current.findEarlyPiece(firstPiece);
     long playbackTimeMs = piece < 0 ? nowMs : current.estimatePlaybackTimeMs(piece, nowMs);
+    startSpareTransfer(current, playbackTimeMs <= nowMs ? -1 : piece, playbackTimeMs, nowMs);
+  }
+
+  /**
+   * Ignores a {@code piece} of -1. The job exists only once it has a transfer, so that it never
+   * stands for the viewer's demand.
+   */
+  private void startSpareTransfer(JobQueue current, int piece, long playbackTimeMs, long nowMs) {
     Source source =
-        playbackTimeMs <= nowMs
+        piece < 0
             ? null
             : selector.acquireSource(
                 current.title.id(),

@@ -1,13 +1,14 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fetching of one piece, through as many transfers as it takes. Its {@link JobQueue} sets its
- * times, and {@link TransferRunner} changes its state.
+ * The fetching of one piece, or of consecutive blocks of it, through as many transfers as it takes.
+ * Its {@link JobQueue} sets its times, and {@link TransferRunner} changes its state.
  */
 final class PieceJob {
   enum State {
@@ -40,7 +41,17 @@ final class PieceJob {
   private boolean isStartPiece;
   private boolean hasPriority;
 
-  // The bytes before this offset have been received, the last of them by that transfer.
+  private boolean isOnDemand;
+
+  // What its queue needs of the piece. The range below is the first part of that which is missing.
+  private int neededOffset;
+  private int neededEndOffset;
+
+  private boolean isBlockwise;
+  private int startOffset;
+  private int endOffset;
+
+  // The range's bytes before this offset have been received, the last of them by that transfer.
   private int offset;
   private @Nullable Transfer lastSegment;
 
@@ -51,6 +62,8 @@ final class PieceJob {
     this.piece = piece;
     this.playbackTimeMs = playbackTimeMs;
     waitingSinceMs = nowMs;
+    endOffset = title.getPieceLength(piece);
+    neededEndOffset = endOffset;
   }
 
   Title getTitle() {
@@ -114,6 +127,58 @@ final class PieceJob {
     return wasMarked;
   }
 
+  /** A reader has asked for exactly the job's bytes, and measures how long they take. */
+  boolean isOnDemand() {
+    return isOnDemand;
+  }
+
+  /** Takes effect with the next {@link #selectRange}. The end may be past that of the piece. */
+  void setNeed(int newOffset, long newEndOffset, boolean isNowOnDemand) {
+    neededOffset = newOffset;
+    neededEndOffset =
+        (int)
+            Math.min(
+                title.getPieceLength(piece),
+                Numbers.ceilDiv(newEndOffset, (long) Title.BLOCK_BYTES) * Title.BLOCK_BYTES);
+    isOnDemand = isNowOnDemand;
+  }
+
+  /**
+   * Chooses the range of an idle job: the whole piece if its blocks cannot be verified. Received
+   * bytes that lead up to it are kept. Returns false if {@code memory} has all that is needed.
+   */
+  boolean selectRange(MemoryCache memory) {
+    checkState(State.WAITING);
+    boolean wasBlockwise = isBlockwise;
+    isBlockwise = memory.canVerifyBlocks(piece);
+    int firstOffset = isBlockwise ? memory.findMissingBlock(piece, neededOffset) : 0;
+    if (isBlockwise && firstOffset >= neededEndOffset) {
+      return false;
+    }
+    endOffset =
+        isBlockwise
+            ? Math.min(neededEndOffset, memory.findVerifiedBlock(piece, firstOffset))
+            : title.getPieceLength(piece);
+    if (firstOffset < startOffset
+        || firstOffset > offset
+        || offset >= endOffset
+        || (isBlockwise && !wasBlockwise)) {
+      restartAt(firstOffset);
+    }
+    return true;
+  }
+
+  boolean isWholePiece() {
+    return startOffset == 0 && endOffset == title.getPieceLength(piece);
+  }
+
+  /** Returns the bytes that the job fetches before it has {@code laterOffset}, or else ends. */
+  int countBytesBefore(int laterOffset) {
+    int targetOffset =
+        startOffset <= laterOffset && laterOffset < endOffset ? laterOffset : endOffset;
+    return Math.max(0, targetOffset - offset - (attempt == null ? 0 : attempt.getProgressBytes()));
+  }
+
   boolean needsSource() {
     return state != State.TRANSFERRING;
   }
@@ -144,16 +209,16 @@ final class PieceJob {
 
   /** Returns a request for the bytes that no ended transfer has supplied. */
   Transfer createTransfer(Source source, long nowMs) {
-    return new Transfer(title, piece, offset, source, lastSegment, nowMs);
+    return new Transfer(title, piece, offset, endOffset, isBlockwise, source, lastSegment, nowMs);
   }
 
   /** Returns the length of {@link #createTransfer}'s request. */
   int getMissingBytes() {
-    return title.getPieceLength(piece) - offset;
+    return endOffset - offset;
   }
 
   boolean hasReceivedBytes() {
-    return offset > 0;
+    return offset > startOffset;
   }
 
   /** From {@code WAITING} to {@code TRANSFERRING}. */
@@ -178,8 +243,7 @@ final class PieceJob {
   /** To {@code WAITING}. The next transfer resumes after the attempt's {@code receivedBytes}. */
   void endAttempt(int receivedBytes, long nowMs) {
     Transfer transfer = Objects.requireNonNull(attempt).getTransfer();
-    // The last byte is left to the next transfer, whose completion triggers verification.
-    int keptBytes = Math.min(receivedBytes, transfer.getLength() - 1);
+    int keptBytes = transfer.countKeptBytes(receivedBytes);
     if (keptBytes > 0) {
       lastSegment = transfer;
       offset += keptBytes;
@@ -191,8 +255,14 @@ final class PieceJob {
 
   /** The received bytes have failed verification. */
   void discardBytes() {
+    restartAt(startOffset);
+  }
+
+  /** Forgets the received bytes. Those before {@code newOffset} are verified, or not needed. */
+  void restartAt(int newOffset) {
     checkState(State.WAITING);
-    offset = 0;
+    startOffset = newOffset;
+    offset = newOffset;
     lastSegment = null;
   }
 

@@ -19,6 +19,11 @@ final class ReadStream {
   long lastReadMs;
   boolean isSequential;
 
+  long readBytes;
+
+  /** The player is expected to go on in this rendition. Only {@link ReadAheadPolicy} writes it. */
+  boolean isChosen;
+
   /** The player has probably left, so nothing is prefetched until the next read. */
   boolean isSuspended;
 
@@ -67,7 +72,11 @@ final class ReadStream {
 
   /** Returns when a reader at the track's mean bitrate would reach {@code laterPiece}. */
   long getPlaybackTimeMs(int laterPiece) {
-    long byteCount = (long) laterPiece * pieceBytes - position;
+    return getPlaybackTimeAtMs((long) laterPiece * pieceBytes);
+  }
+
+  long getPlaybackTimeAtMs(long laterPosition) {
+    long byteCount = laterPosition - position;
     return lastReadMs + (long) ((double) byteCount / pieceBytes * track.pieceDurationMs());
   }
 }

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches for any number of readers. Awaited pieces come first, in the order of the reads; then
  * each {@link ReadStream}'s next pieces, by their playback times. A job that is no longer needed
- * keeps its bytes, in case a reader returns. See journal/read-scheduling.md.
+ * keeps its bytes, in case a reader returns. With block hashes, a job starts at its reader's block,
+ * and {@link ReadAheadPolicy} decides whether it ends with the read. See
+ * journal/read-scheduling.md.
  */
 final class ReaderQueue extends JobQueue {
   private static final Comparator<PieceJob> URGENCY_ORDER =
@@ -58,8 +60,15 @@ final class ReaderQueue extends JobQueue {
 
   private static final int START_BURST_MS = START_SPACING_MS;
 
+  /** A reader waits this long for another reader's transfer in the same piece, and then ends it. */
+  private static final int MAX_SHARED_WAIT_MS = 1_000;
+
+  /** A transfer that lacks only this much is not cancelled, since that closes its connection. */
+  private static final int MAX_FINISHING_BYTES = 2 * Title.BLOCK_BYTES;
+
   private final ReadStreams streams;
   private final MemoryCache memory;
+  private final ReadAheadPolicy readAhead;
   private final ObjLongConsumer<PieceJob> transferCanceller;
   private final ParallelismProbe probe;
 
@@ -90,6 +99,7 @@ final class ReaderQueue extends JobQueue {
     this.memory = memory;
     this.transferCanceller = transferCanceller;
     streams = new ReadStreams(tracks, title.pieceBytes());
+    readAhead = new ReadAheadPolicy(title, tracks, memory, link);
     probe = new ParallelismProbe(link);
 
     peakFactor = tracks.size() > 1 ? RENDITION_PEAK_FACTOR : FILE_PEAK_FACTOR;
@@ -103,13 +113,37 @@ final class ReaderQueue extends JobQueue {
     streams.recordClose(position, nowMs);
   }
 
-  /** A reader is blocked at {@code position}, whose piece is not held. */
-  void awaitPiece(long position, long nowMs) {
+  void countReadBytes(long position, int byteCount) {
+    ReadStream stream = streams.findStream(position);
+    if (stream != null) {
+      readAhead.recordRead(stream, byteCount);
+    }
+  }
+
+  /** A reader is blocked at {@code position}, and will read to {@code endPosition}. */
+  void awaitBytes(long position, long endPosition, long nowMs) {
     boolean isNewStream = streams.findStream(position) == null;
     ReadStream stream = recordRead(position, nowMs);
-    stream.recordWait(nowMs);
+    boolean isOnDemand = readAhead.isOnDemand(stream);
+    if (!isOnDemand) {
+      stream.recordWait(nowMs);
+    }
     PieceJob job = findJob(stream.piece);
     job = job == null ? addJob(stream.piece, nowMs, nowMs) : job;
+    int offset = getOffset(stream);
+    if (!job.isIdle()
+        && memory.canVerifyBlocks(stream.piece)
+        && link.estimateTimeMs(job.countBytesBefore(offset))
+            > (job.isAwaited() ? MAX_SHARED_WAIT_MS : MAX_QUEUE_MS)) {
+      interruptJob(job, nowMs);
+    }
+    if (job.isIdle()) {
+      long readBytes = Math.min(endPosition - position, title.pieceBytes());
+      job.setNeed(
+          offset,
+          offset + (isOnDemand || !stream.isSequential ? readBytes : title.pieceBytes()),
+          isOnDemand);
+    }
     if (isNewStream && job.isIdle() && nextStartMs <= nowMs + START_BURST_MS) {
       job.markAsStartPiece();
       nextStartMs = Math.max(nextStartMs, nowMs) + START_SPACING_MS;
@@ -119,9 +153,20 @@ final class ReaderQueue extends JobQueue {
   }
 
   /** The last reader that was blocked on {@code job} has given up. */
-  void abandonJob(PieceJob job) {
-    job.abandonWait();
+  void abandonJob(PieceJob job, long nowMs) {
+    releasePiece(job.getPiece(), nowMs);
     streams.suspendStreamsAt(job.getPiece());
+  }
+
+  /** No reader needs the piece's job any longer. One that fetches only a read's bytes ends. */
+  void releasePiece(int piece, long nowMs) {
+    PieceJob job = findJob(piece);
+    if (job != null) {
+      job.abandonWait();
+      if (job.isOnDemand() && !isFinishing(job)) {
+        suspendJob(job, nowMs);
+      }
+    }
   }
 
   @Override
@@ -137,12 +182,20 @@ final class ReaderQueue extends JobQueue {
         title.id(),
         active.stream().mapToInt(stream -> stream.piece).toArray(),
         active.stream().mapToInt(stream -> stream.track.endPiece()).toArray());
+    active.forEach(stream ->
+        readAhead.updateStream(stream, active.size(), arePrefetchesNeeded, isUploading, nowMs));
     long nextMs = updateSlotCount(active, nowMs);
     prefetchCount = Math.max(slotCount, sourceCount);
     List<PieceJob> unneededJobs = new ArrayList<>(jobs);
     boolean isReaderBlocked = unneededJobs.removeIf(PieceJob::isAwaited);
     int capacity = memory.getCapacity() > 0 ? memory.getCapacity() : inventory.getCapacity();
     for (ReadStream stream : active) {
+      if (readAhead.isOnDemand(stream)) {
+        stream.nextPiece = isReadToEnd(stream) ? findMissingPiece(stream.piece + 1) : stream.piece;
+        stream.endPiece = stream.piece + 1;
+        continue;
+      }
+      prefetchRestOfPiece(stream, unneededJobs, nowMs);
       int windowCount =
           Math.min(
               Numbers.ceilDiv(Math.max(leadMs, READ_AHEAD_MS), stream.track.pieceDurationMs()),
@@ -158,10 +211,11 @@ final class ReaderQueue extends JobQueue {
     }
     for (PieceJob job : unneededJobs) {
       // A healthy transfer may finish as long as it delays no reader.
-      if (isReaderBlocked || job.needsSource()) {
+      if ((isReaderBlocked && !isFinishing(job)) || job.needsSource()) {
         suspendJob(job, nowMs);
       }
     }
+    selectRanges(nowMs);
     jobs.sort(URGENCY_ORDER);
     return nextMs;
   }
@@ -191,6 +245,10 @@ final class ReaderQueue extends JobQueue {
   /** An awaited piece takes the slot of a prefetch, which resumes later. */
   @Override
   boolean admitJob(PieceJob job, long nowMs) {
+    if (job.isAwaited() && job.isOnDemand()) {
+      // The player has chosen to overlap its requests, as it would to a web server.
+      return link.getTransferCount() < Limits.MAX_LIST_SIZE;
+    }
     if (job.isAwaited()) {
       for (int i = jobs.size() - 1; i >= 0 && link.getTransferCount() >= slotCount; i--) {
         if (!jobs.get(i).isAwaited()) {
@@ -247,7 +305,27 @@ final class ReaderQueue extends JobQueue {
 
   @Override
   PieceJob addEarlyJob(int piece, long nowMs) {
-    return addJob(piece, estimatePlaybackTimeMs(piece, nowMs), nowMs);
+    PieceJob job = addJob(piece, estimatePlaybackTimeMs(piece, nowMs), nowMs);
+    job.selectRange(memory);
+    return job;
+  }
+
+  /** The readers' own pieces are left out, since {@link #updateJobs} decides about those. */
+  @Override
+  int findPieceToComplete() {
+    if (!jobs.isEmpty()) {
+      return -1;
+    }
+    List<ReadStream> active = streams.listActiveStreams();
+    for (int piece : memory.listPartialPieces()) {
+      if (memory.canVerifyBlocks(piece)
+          && !isHeld(piece)
+          && active.stream().noneMatch(stream -> stream.piece == piece && !isReadToEnd(stream))
+          && readAhead.shouldCompletePiece(piece, isUploading)) {
+        return piece;
+      }
+    }
+    return -1;
   }
 
   @Override
@@ -271,9 +349,9 @@ final class ReaderQueue extends JobQueue {
     int nextPiece = -1;
     long earliestMs = Long.MAX_VALUE;
     for (ReadStream stream : streams.listActiveStreams()) {
-      long playbackTimeMs = stream.getPlaybackTimeMs(stream.nextPiece);
+      long playbackTimeMs = Math.max(stream.lastReadMs, stream.getPlaybackTimeMs(stream.nextPiece));
       boolean isExpected =
-          stream.nextPiece < stream.endPiece
+          stream.nextPiece < stream.endPiece && !readAhead.isOnDemand(stream)
               ? playbackTimeMs < timeMs || (waiting == null && !jobs.isEmpty())
               : playbackTimeMs < timeMs && playbackTimeMs > updatedMs - IDLE_READER_MS;
       if (isExpected && stream.nextPiece < stream.track.endPiece() && playbackTimeMs < earliestMs) {
@@ -325,6 +403,9 @@ final class ReaderQueue extends JobQueue {
     int awaitedCount = 0;
     long nextMs = Long.MAX_VALUE;
     for (PieceJob job : jobs) {
+      if (job.isOnDemand()) {
+        continue;
+      }
       if (job.isAwaited()
           && (job.getAttempt() != null || nowMs >= job.getAwaitedMs() + MAX_QUEUE_MS)) {
         awaitedCount++;
@@ -335,9 +416,61 @@ final class ReaderQueue extends JobQueue {
     awaitedCount = Math.min(awaitedCount, link.countTimelyTransfers(title.pieceBytes()));
     slotCount =
         Numbers.clamp(Math.max(starvedSlotCount, awaitedCount), meanCount, Limits.MAX_LIST_SIZE);
-    boolean isSteady = piecesPerMs > 0 && starvedPiecesPerMs == 0 && slotCount == meanCount;
+    // Reads on demand come at the player's times, and cannot wait for a window.
+    boolean isSteady =
+        piecesPerMs > 0
+            && starvedPiecesPerMs == 0
+            && slotCount == meanCount
+            && active.stream().noneMatch(readAhead::isOnDemand);
     steadyIntervalMs = isSteady ? Math.max(1, (int) Math.round(intervalMs)) : 0;
     return nextMs;
+  }
+
+  /** A job whose blocks cannot be verified any longer starts again, for the whole piece. */
+  private void selectRanges(long nowMs) {
+    for (PieceJob job : List.copyOf(jobs)) {
+      if (!job.isWholePiece() && !memory.canVerifyBlocks(job.getPiece())) {
+        interruptJob(job, nowMs);
+      }
+      if (job.isIdle() && !job.selectRange(memory)) {
+        jobs.remove(job);
+      }
+    }
+  }
+
+  /** As {@link #prefetchPieces}, for the blocks from the stream's position in its own piece. */
+  private void prefetchRestOfPiece(ReadStream stream, List<PieceJob> unneededJobs, long nowMs) {
+    if (!stream.isSequential || !memory.canVerifyBlocks(stream.piece) || isReadToEnd(stream)) {
+      return;
+    }
+    PieceJob job = findJob(stream.piece);
+    if (job == null) {
+      int offset = getOffset(stream);
+      long missingPosition =
+          stream.position - offset + memory.findMissingBlock(stream.piece, offset);
+      job =
+          addJob(stream.piece, Math.max(nowMs, stream.getPlaybackTimeAtMs(missingPosition)), nowMs);
+      job.setNeed(offset, title.pieceBytes(), false);
+    }
+    unneededJobs.remove(job);
+  }
+
+  /** Returns whether the stream's piece lacks nothing from the stream's position on. */
+  private boolean isReadToEnd(ReadStream stream) {
+    return isHeld(stream.piece)
+        || memory.findMissingBlock(stream.piece, getOffset(stream))
+            >= title.getPieceLength(stream.piece);
+  }
+
+  private int getOffset(ReadStream stream) {
+    return (int) (stream.position % title.pieceBytes());
+  }
+
+  private static boolean isFinishing(PieceJob job) {
+    Attempt attempt = job.getAttempt();
+    return attempt != null
+        && attempt.getTransfer().isBlockwise()
+        && attempt.getRemainingBytes() <= MAX_FINISHING_BYTES;
   }
 
   /**
@@ -395,6 +528,7 @@ final class ReaderQueue extends JobQueue {
     if (job == null) {
       job = new PieceJob(title, piece, playbackTimeMs, nowMs);
     }
+    job.setNeed(0, title.pieceBytes(), false);
     job.setPlaybackTimeMs(playbackTimeMs);
     job.restartWait(nowMs);
     jobs.add(job);
@@ -426,7 +560,7 @@ final class ReaderQueue extends JobQueue {
     job.resetAttempts(nowMs);
   }
 
-  private boolean isAwaited(int piece) {
+  boolean isAwaited(int piece) {
     PieceJob job = findJob(piece);
     return job != null && job.isAwaited();
   }

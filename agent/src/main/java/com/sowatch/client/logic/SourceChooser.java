@@ -65,6 +65,9 @@ final class SourceChooser {
         job.getDeadlineMs() - link.estimateTimeMs(job.getMissingBytes() - receivedBytes);
     SourceSelector.Urgency urgency = computeUrgency(job, latestStartMs, nowMs);
     source = acquireListedSource(queue, job, urgency, nowMs);
+    if (source == null && isListUseless(job)) {
+      source = directServers.selectServer(nowMs);
+    }
     if (source != null) {
       return Choice.useSource(source);
     }
@@ -76,6 +79,14 @@ final class SourceChooser {
               ? Choice.waitUntil(Long.MAX_VALUE)
               : chooseDirectServer(job, latestStartMs, nowMs);
     };
+  }
+
+  /** A player counts a wait as a slow link, and the wait would only bring another server. */
+  private boolean isListUseless(PieceJob job) {
+    return job.isOnDemand()
+        && job.getAttemptCount() == 0
+        && selector.isStartDirect()
+        && !selector.needsPrefetches();
   }
 
   private static SourceSelector.Urgency computeUrgency(

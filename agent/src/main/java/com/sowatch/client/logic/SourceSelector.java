@@ -38,6 +38,11 @@ public interface SourceSelector {
     return Assignment.DEFAULT_LEAD_MS;
   }
 
+  /** Returns whether a source is cheaper than a server, or the tracker wants a longer lead. */
+  default boolean needsPrefetches() {
+    return false;
+  }
+
   /** Returns the piece from which on a source is idle for fetching out of order, or -1. */
   default int findEarlyPiece() {
     return -1;

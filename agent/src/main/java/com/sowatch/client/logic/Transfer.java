@@ -4,11 +4,13 @@ import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Title;
 import org.jspecify.annotations.Nullable;
 
-/** One request for the bytes of a piece from {@link #getOffset} to its end. */
+/** One request for {@link #getLength} bytes of a piece from {@link #getOffset}. */
 public final class Transfer {
   private final Title title;
   private final int piece;
   private final int offset;
+  private final int endOffset;
+  private final boolean isBlockwise;
   private final Source source;
   private final @Nullable Ticket ticket;
   private final @Nullable Transfer previous;
@@ -18,11 +20,26 @@ public final class Transfer {
   final long expiryMs;
   boolean isCopy;
 
+  /** Creates a request up to the end of the piece. */
   Transfer(
       Title title, int piece, int offset, Source source, @Nullable Transfer previous, long nowMs) {
+    this(title, piece, offset, title.getPieceLength(piece), false, source, previous, nowMs);
+  }
+
+  Transfer(
+      Title title,
+      int piece,
+      int offset,
+      int endOffset,
+      boolean isBlockwise,
+      Source source,
+      @Nullable Transfer previous,
+      long nowMs) {
     this.title = title;
     this.piece = piece;
     this.offset = offset;
+    this.endOffset = endOffset;
+    this.isBlockwise = isBlockwise;
     this.source = source;
     this.previous = previous;
     ticket = source.getTicket();
@@ -32,13 +49,27 @@ public final class Transfer {
 
   /** Returns a request to {@code otherSource} for what follows this one's {@code receivedBytes}. */
   Transfer createContinuation(int receivedBytes, Source otherSource, long nowMs) {
+    int keptBytes = countKeptBytes(receivedBytes);
     return new Transfer(
         title,
         piece,
-        offset + receivedBytes,
+        offset + keptBytes,
+        endOffset,
+        isBlockwise,
         otherSource,
-        receivedBytes > 0 ? this : previous,
+        keptBytes > 0 ? this : previous,
         nowMs);
+  }
+
+  /** Returns after how many of its {@code receivedBytes} another transfer continues. */
+  int countKeptBytes(int receivedBytes) {
+    // The last byte is left to that transfer, whose completion triggers verification.
+    int keptBytes = Math.min(receivedBytes, getLength() - 1);
+    return isBlockwise ? alignDown(keptBytes) : keptBytes;
+  }
+
+  static int alignDown(int offset) {
+    return offset - offset % Title.BLOCK_BYTES;
   }
 
   public Title getTitle() {
@@ -54,7 +85,15 @@ public final class Transfer {
   }
 
   public int getLength() {
-    return title.getPieceLength(piece) - offset;
+    return endOffset - offset;
+  }
+
+  /**
+   * Returns whether it and the previous transfers consist of whole blocks. Otherwise, together they
+   * are the whole piece.
+   */
+  public boolean isBlockwise() {
+    return isBlockwise;
   }
 
   public Source getSource() {
@@ -78,10 +117,7 @@ public final class Transfer {
     return source instanceof DirectServers.DirectSource;
   }
 
-  /**
-   * Returns the transfer that supplied the bytes from its own offset up to this one's, or null if
-   * this offset is 0.
-   */
+  /** Returns the transfer that supplied the bytes from its own offset up to this one's, or null. */
   public @Nullable Transfer getPrevious() {
     return previous;
   }

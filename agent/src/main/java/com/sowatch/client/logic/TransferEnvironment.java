@@ -1,10 +1,26 @@
 package com.sowatch.client.logic;
 
+import org.jspecify.annotations.Nullable;
+
 /** Moves bytes for {@link PieceFetcher}. No method may call back into the viewer's logic. */
 public interface TransferEnvironment {
+  /** A block that has failed verification, at {@code offset} in its piece, and its transfer. */
+  record CorruptBlock(Transfer supplier, int offset) {}
+
+  /** Returns the first corrupt block of a rejected transfer and its previous ones, if known. */
+  default @Nullable CorruptBlock findCorruptBlock(Transfer rejected) {
+    return null;
+  }
+
+  /** Returns false if the verified {@code transfer} has left blocks of its piece missing. */
+  default boolean isPieceComplete(Transfer transfer) {
+    return true;
+  }
+
   /**
    * Starts {@code transfer}. Unless it is cancelled, the environment later reports that it failed,
-   * or that it finished and whether the whole piece matches the manifest.
+   * or that it finished and whether its bytes and those of the previous transfers are right. A
+   * corrupt block finishes it at once.
    */
   void startTransfer(Transfer transfer);
 
@@ -26,7 +42,7 @@ public interface TransferEnvironment {
 
   /**
    * Returns whether the bytes that {@code segment} supplied, from its offset to {@code endOffset},
-   * differ from those of the verified piece that {@code verified} completed.
+   * differ from those that {@code verified} and its previous transfers have there.
    */
   boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified);
 

@@ -163,10 +163,7 @@ final class TransferRunner {
         attempt, job.getAttemptCount() == 1 && nowMs <= job.getDeadlineMs(), nowMs);
     history.recordCompletion(job.isLate(nowMs), isVerified);
     if (!isVerified) {
-      endHedge(job, null, nowMs);
-      discardSource(job, attempt, FailureAttribution.recordCorruptCopy(job, transfer), nowMs);
-      endAttempt(job, attempt, nowMs);
-      job.discardBytes();
+      rejectAttempt(job, attempt, nowMs);
       return false;
     }
     LinkEstimator.Sample sample = recordRates(queue, job, attempt, nowMs);
@@ -174,6 +171,23 @@ final class TransferRunner {
     endAttempt(job, attempt, nowMs);
     attribution.onPieceVerified(job, attempt, sample, nowMs);
     return true;
+  }
+
+  private void rejectAttempt(PieceJob job, Attempt attempt, long nowMs) {
+    Transfer transfer = attempt.getTransfer();
+    TransferEnvironment.CorruptBlock block = environment.findCorruptBlock(transfer);
+    endHedge(job, null, nowMs);
+    FailureKind failure =
+        block == null
+            ? FailureAttribution.recordCorruptCopy(job, transfer)
+            : attribution.recordCorruptBlock(job, transfer, block.supplier(), nowMs);
+    discardSource(job, attempt, failure, nowMs);
+    endAttempt(job, attempt, nowMs);
+    if (block == null) {
+      job.discardBytes();
+    } else {
+      job.restartAt(block.offset());
+    }
   }
 
   private LinkEstimator.Sample recordRates(
@@ -192,6 +206,8 @@ final class TransferRunner {
       link.recordArrivalRate(environment.getArrivalBytesPerMs(transfer));
       queue.recordSample(sample, nowMs);
       budget.recordSample(attempt.getStartMs(), sample, queue.isBelowBitrate(sample));
+    } else if (!job.isWholePiece()) {
+      link.recordShortSample(sample, nowMs - attempt.getStartMs());
     }
     return sample;
   }

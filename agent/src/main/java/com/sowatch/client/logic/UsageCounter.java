@@ -36,6 +36,12 @@ final class UsageCounter {
     return isLate;
   }
 
+  /** Returns whether a job that has left its piece incomplete counts as a missed piece. */
+  boolean countFinishedBlocks(PieceJob job, long nowMs) {
+    Wait previous = takePreviousWait(job, nowMs);
+    return countIfLate(extendWait(previous, job, nowMs), previous);
+  }
+
   /** Returns whether the awaited {@code job} of {@code queue} now counts as a missed piece. */
   boolean countAbandonedPiece(JobQueue queue, PieceJob job, long nowMs) {
     Wait previous = takePreviousWait(job, nowMs);
@@ -44,6 +50,10 @@ final class UsageCounter {
     abandonedWaits.removeIf(
         old -> nowMs - old.endMs() > MAX_REPEAT_DELAY_MS && queue.findJob(old.piece()) == null);
     abandonedWaits.add(wait);
+    return countIfLate(wait, previous);
+  }
+
+  private boolean countIfLate(Wait wait, @Nullable Wait previous) {
     boolean isMissed = isNewlyLate(wait, previous);
     pieceCount += isMissed ? 1 : 0;
     latePieceCount += isMissed ? 1 : 0;

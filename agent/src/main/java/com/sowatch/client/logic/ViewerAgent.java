@@ -157,14 +157,38 @@ public final class ViewerAgent {
     fetcher.getReaderQueue().recordRead(position, nowMs);
   }
 
+  /** A reader has consumed {@code byteCount} bytes, the last of them at {@code position}. */
+  public void countReadBytes(long position, int byteCount) {
+    fetcher.getReaderQueue().countReadBytes(position, byteCount);
+  }
+
   /** A reader has ended at {@code position}. */
   public void recordClose(long position, long nowMs) {
     fetcher.getReaderQueue().recordClose(position, nowMs);
   }
 
-  /** As {@link #recordRead}, for a reader that is blocked until its piece is accepted. */
+  /** As {@link #awaitBytes}, for a reader that may read to the end of the title. */
   public void awaitPiece(long position, long nowMs) {
-    fetcher.getReaderQueue().awaitPiece(position, nowMs);
+    awaitBytes(position, Long.MAX_VALUE, nowMs);
+  }
+
+  /**
+   * As {@link #recordRead}, for a reader that is blocked until its byte is verified, and will read
+   * to {@code endPosition}. Call it again if the piece ceases to be {@linkplain #isAwaited awaited}
+   * before that byte is verified.
+   */
+  public void awaitBytes(long position, long endPosition, long nowMs) {
+    fetcher.getReaderQueue().awaitBytes(position, endPosition, nowMs);
+  }
+
+  /** Returns whether a job is fetching bytes of {@code piece} for readers. */
+  public boolean isAwaited(int piece) {
+    return fetcher.isAwaitedByReader(piece);
+  }
+
+  /** Every reader that had been blocked on {@code piece} has got its bytes, and has left. */
+  public void releasePiece(int piece, long nowMs) {
+    fetcher.getReaderQueue().releasePiece(piece, nowMs);
   }
 
   /** Every reader that was blocked on {@code piece} has given up. */
@@ -312,6 +336,7 @@ public final class ViewerAgent {
     leaseTable.beginPoll();
     long nextMs = Math.min(paths.poll(nowMs), punches.poll(nowMs));
     leaseTable.updatePaths(nowMs);
+    fetcher.setUploading(client.getSlotCount() > 0);
     nextMs = Math.min(nextMs, fetcher.poll(nowMs));
     reportAcceptedPiece(nowMs);
     nextMs = Math.min(nextMs, leaseTable.getRetryMs());

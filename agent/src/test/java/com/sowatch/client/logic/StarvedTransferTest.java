@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.Track;
 import com.sowatch.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -88,7 +89,13 @@ class StarvedTransferTest extends ClusterFixture {
             link, new LeaseTable(new PathTable(viewer)), servers, new UsageCounter(), viewer);
     var title = new Title(1, 100_000_000, 250_000, 1_000);
     var queue =
-        new ReaderQueue(title, List.of(), viewer.inventory, viewer, link, runner::cancelJob);
+        new ReaderQueue(
+            title,
+            List.of(new Track(0, 400, 1_000)),
+            viewer.inventory,
+            viewer.blocks,
+            link,
+            runner::cancelJob);
     for (int piece = 0; piece < 2; piece++) {
       queue.jobs.add(new PieceJob(title, piece, cluster.nowMs, cluster.nowMs));
       runner.startTransfer(

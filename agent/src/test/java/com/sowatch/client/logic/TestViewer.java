@@ -24,7 +24,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A viewer whose transfers advance at their source's rate, or their share of its downlink. */
-final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCache {
+final class TestViewer extends TestNode implements ViewerEnvironment {
   private static final int STEP_MS = 50;
   private static final int INITIAL_WINDOW_BYTES = 14_600;
 
@@ -42,6 +42,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
     final long viewerIncarnation = incarnation;
     int receivedBytes;
     boolean isCorrupt;
+    @Nullable CorruptBlock corruptBlock;
     boolean isCancelled;
     boolean isRefused;
     long endMs = Long.MAX_VALUE;
@@ -141,9 +142,20 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
       if (!source.isCrashed && elapsedMs >= 0 && elapsedMs < pauseAfterFirstByteMs) {
         receivedBytes = 1;
       } else if (!source.isCrashed && elapsedMs >= 0) {
+        int previousBytes = receivedBytes;
         receivedBytes =
             Math.min(transfer.getLength(), receivedBytes + limitByWindow(STEP_MS * allocateRate()));
         isCorrupt |= source.isCorrupt;
+        if (transfer.isBlockwise() && isCorrupt) {
+          corruptBlock =
+              new CorruptBlock(transfer, Transfer.alignDown(transfer.getOffset() + previousBytes));
+          cancelTransfer(transfer);
+          agent.onTransferFinished(transfer, false, cluster.nowMs);
+          poll();
+          return;
+        } else if (transfer.isBlockwise()) {
+          blocks.addBlocks(transfer, receivedBytes);
+        }
       }
       if (source.isCrashed || receivedBytes == transfer.getLength()) {
         leaveLink();
@@ -163,6 +175,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
     }
   }
 
+  final TestBlocks blocks = new TestBlocks();
   final PieceInventory inventory = new PieceInventory(1_000_000);
   final List<Transfer> startedTransfers = new ArrayList<>();
   final List<Transfer> acceptedTransfers = new ArrayList<>();
@@ -211,7 +224,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
 
   void followReaders(Title title, List<Track> tracks) {
     readTitle = title;
-    agent.followReaders(title, tracks, this, cluster.nowMs);
+    agent.followReaders(title, tracks, blocks, cluster.nowMs);
     poll();
   }
 
@@ -243,13 +256,15 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   }
 
   @Override
-  public boolean containsPiece(int piece) {
-    return false;
+  public @Nullable CorruptBlock findCorruptBlock(Transfer rejected) {
+    return getDownload(rejected).corruptBlock;
   }
 
   @Override
-  public int getCapacity() {
-    return 0;
+  public boolean isPieceComplete(Transfer transfer) {
+    return !transfer.isBlockwise()
+        || blocks.findMissingBlock(transfer.getPiece(), 0)
+            >= transfer.getTitle().getPieceLength(transfer.getPiece());
   }
 
   @Override
@@ -365,6 +380,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   public void onPieceAccepted(Transfer transfer, boolean isLate) {
     assertThat(isVerified(transfer)).as("accepted piece matches the manifest").isTrue();
     acceptedTransfers.add(transfer);
+    blocks.removePiece(transfer.getPiece());
     latePieceCount += isLate ? 1 : 0;
   }
 

@@ -2,7 +2,6 @@ package com.sowatch.cli.media;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.client.AccessRefusedException;
-import com.sowatch.client.OpenTitle;
 import com.sowatch.client.TitleFile;
 import com.sowatch.client.TitleFiles;
 import com.sowatch.client.TitleWithdrawnException;
@@ -12,7 +11,6 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.http.HttpService.ClientLimits;
 import com.sowatch.http.HttpService.Handler;
-import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.http.ByteRange;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -27,9 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,38 +43,32 @@ final class PlayerGateway implements AutoCloseable {
       new ClientLimits(Duration.ofDays(365), 1_024, 256 * 1_024);
 
   private final TitleFiles files;
-  private final DoubleSupplier paceBitsPerSecond;
+
   private final String entityTag;
 
   /** The first segment of each URL path. Players infer the format from its extension. */
   private final String rootSegment;
 
-  private final TitleFile entryFile;
   private final HttpService http;
 
   /**
    * Starts listening.
    *
-   * @param downlinkBitsPerSecond as {@link OpenTitle#getDownlinkLimitBitsPerSecond}
    * @param uploadSwitch gets whether uploads are to be on
    */
   PlayerGateway(
       String name,
-      Manifest manifest,
+      String manifestDigest,
       TitleFiles files,
-      DoubleSupplier downlinkBitsPerSecond,
       Consumer<Boolean> uploadSwitch,
       int port,
       OriginPolicy origins)
       throws IOException {
     this.files = files;
     // The digest covers every file, and a tag is compared only within one URL.
-    entityTag = '"' + manifest.getDigest() + '"';
+    entityTag = '"' + manifestDigest + '"';
     // Players remove dot segments.
     rootSegment = name.matches("\\.\\.?") ? "title" : name;
-    paceBitsPerSecond =
-        files.isDirectory() ? downlinkBitsPerSecond : () -> Double.POSITIVE_INFINITY;
-    entryFile = files.listFiles().getFirst();
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     http = new HttpService(address, null, _ -> null, PLAYER_LIMITS);
     for (String method : List.of("GET", "HEAD")) {
@@ -104,7 +94,7 @@ final class PlayerGateway implements AutoCloseable {
         NetUtil.toSocketAddressString(NetUtil.toAddressString(local.getAddress()), local.getPort());
     List<String> segments = new ArrayList<>(List.of(rootSegment));
     if (files.isDirectory()) {
-      segments.addAll(List.of(entryFile.path().split("/", -1)));
+      segments.addAll(List.of(files.getEntryPath().split("/", -1)));
     }
     return URI.create(
         segments.stream()
@@ -121,29 +111,36 @@ final class PlayerGateway implements AutoCloseable {
     return AdminClient.encodeText(segment).replace("%2E", ".");
   }
 
-  private Optional<TitleFile> findFile(String urlPath) {
+  private Optional<TitleFile> findFile(String urlPath) throws IOException {
     if (!files.isDirectory()) {
-      return Optional.of(entryFile).filter(_ -> urlPath.isEmpty() || urlPath.equals(rootSegment));
+      return files
+          .findFile(files.getEntryPath())
+          .filter(_ -> urlPath.isEmpty() || urlPath.equals(rootSegment));
     }
     return urlPath.startsWith(rootSegment + "/")
         ? files.findFile(urlPath.substring(rootSegment.length() + 1))
         : Optional.empty();
   }
 
-  private void sendFile(HttpCall call) throws IOException, InterruptedException {
-    TitleFile file =
-        findFile(call.getPathParameter("path"))
-            .orElseThrow(() ->
-                new HttpError(404, "the title that this viewer is watching has no such file"));
+  private void sendFile(HttpCall call) throws IOException {
     call.interruptOnDisconnect();
     call.setResponseHeader("Cache-Control", "no-store");
-    try (SeekableByteChannel channel = files.openFile(file.path())) {
-      if (Preconditions.isUnmodified(call, entityTag)) {
-        call.setResponseHeader("ETag", entityTag);
-        call.sendHeaders(304, HttpCall.UNKNOWN_LENGTH);
-      } else {
-        String rangeHeader = Preconditions.findApplicableRange(call, entityTag);
-        sendRange(call, file, ByteRange.parseHeader(rangeHeader, file.byteCount()), channel);
+    try {
+      TitleFile file =
+          findFile(call.getPathParameter("path"))
+              .orElseThrow(() ->
+                  new HttpError(404, "the title that this viewer is watching has no such file"));
+      ByteRange range =
+          ByteRange.parseHeader(
+              Preconditions.findApplicableRange(call, entityTag), file.byteCount());
+      try (SeekableByteChannel channel =
+          files.openFile(file.path(), range.offset() + range.length())) {
+        if (Preconditions.isUnmodified(call, entityTag)) {
+          call.setResponseHeader("ETag", entityTag);
+          call.sendHeaders(304, HttpCall.UNKNOWN_LENGTH);
+        } else {
+          sendRange(call, file, range, channel);
+        }
       }
     } catch (TitleWithdrawnException e) {
       throw new HttpError(410, String.valueOf(e.getMessage()));
@@ -156,33 +153,27 @@ final class PlayerGateway implements AutoCloseable {
 
   private void sendRange(
       HttpCall call, TitleFile file, ByteRange range, SeekableByteChannel channel)
-      throws IOException, InterruptedException {
+      throws IOException {
     long position = range.offset();
     long end = call.getMethod().equals("HEAD") ? position : position + range.length();
     ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, end - position));
     // The first read precedes the headers, so that its failure can still be an error status.
     readChunk(channel, position, end, buffer);
-    // The wait for the piece is no credit, because dash.js measures from the first byte.
-    long sendNs = System.nanoTime();
     range.writeHeaders(call::setResponseHeader);
     call.setResponseHeader("ETag", entityTag);
     MediaTypes.writeHeaders(file.path(), call::setResponseHeader);
     call.sendHeaders(range.status(), range.length());
-    if (position < end && Double.isFinite(paceBitsPerSecond.getAsDouble())) {
-      // Such a player would otherwise not count the delay of the first chunk.
-      call.getResponseBody().flush();
-    }
     while (position < end) {
-      int pacedBytes = position < file.manifestBytes() ? 0 : buffer.position();
+
       position += buffer.position();
       if (position == end) {
         // The viewer must not wait for a slow player to learn that this read is over.
         channel.close();
       }
-      sendNs = delayChunk(sendNs, pacedBytes);
+
       call.getResponseBody().write(buffer.array(), 0, buffer.position());
       if (buffer.position() < BUFFER_BYTES && position < end) {
-        // The next read may wait for a piece. A whole buffer has been sent already.
+        // The next read may wait for a block. A whole buffer has been sent already.
         call.getResponseBody().flush();
       }
       try {
@@ -192,17 +183,6 @@ final class PlayerGateway implements AutoCloseable {
         LOGGER.warn("A player is waiting: {}", e.getMessage());
       }
     }
-  }
-
-  /**
-   * Waits until {@code byteCount} bytes have had their time at the downlink's current rate, from
-   * {@code previousNs}, and returns that time. A player that got a fetched segment at loopback
-   * speed would choose a rendition that the link cannot carry; see journal/adaptive-streaming.md.
-   */
-  private long delayChunk(long previousNs, int byteCount) throws InterruptedException {
-    long sendNs = previousNs + (long) (byteCount * 8e9 / paceBitsPerSecond.getAsDouble());
-    TimeUnit.NANOSECONDS.sleep(sendNs - System.nanoTime());
-    return sendNs;
   }
 
   /** Reads bytes of the file from {@code position}. After a timeout the buffer is empty. */

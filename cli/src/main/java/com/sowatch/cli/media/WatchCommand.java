@@ -122,9 +122,8 @@ public final class WatchCommand implements Callable<Integer> {
           var gateway =
               new PlayerGateway(
                   title.getName(),
-                  title.getManifest(),
+                  title.getManifestDigest(),
                   title.getFiles(),
-                  title::getDownlinkLimitBitsPerSecond,
                   viewer::setUploadsEnabled,
                   port,
                   origins);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.client.AccessRefusedException;
+import com.sowatch.client.ManifestIndex;
 import com.sowatch.client.TitleFiles;
 import com.sowatch.client.TitleWithdrawnException;
 import com.sowatch.protocol.Track;
@@ -49,7 +50,7 @@ class PlayerGatewayTest {
   private final List<Boolean> uploadStates = new CopyOnWriteArrayList<>();
   private volatile ReadHook readHook = _ -> {};
   private volatile IOException accessFailure;
-  private volatile double downlinkBitsPerSecond = Double.POSITIVE_INFINITY;
+
   private PlayerGateway gateway;
 
   private interface ReadHook {
@@ -62,9 +63,10 @@ class PlayerGatewayTest {
     gateway =
         new PlayerGateway(
             "a/b",
-            MANIFEST,
-            new TitleFiles("a/b", MANIFEST, ByteChannel::new),
-            () -> downlinkBitsPerSecond,
+            MANIFEST.getDigest(),
+            new TitleFiles(
+                new ManifestIndex("a/b", CONTENT.length(), MANIFEST.findFileIndex()),
+                _ -> new ByteChannel()),
             uploadStates::add,
             0,
             origins);
@@ -73,17 +75,6 @@ class PlayerGatewayTest {
   @AfterEach
   void closeGateway() {
     gateway.close();
-  }
-
-  @Test
-  void headersPrecedeTheDelayOfTheFirstChunk() throws IOException {
-    downlinkBitsPerSecond = 0.001;
-
-    try (Socket socket = startRequest("GET", "v[1].m4s", "Range: bytes=4-")) {
-      socket.setSoTimeout(20_000);
-
-      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 206");
-    }
   }
 
   @Test
@@ -193,26 +184,6 @@ class PlayerGatewayTest {
 
     assertThat(sendRequest("GET", "v[1].m4s", "Range: bytes=7-")).startsWith("HTTP/1.1 502");
     assertThat(sendRequest("GET", "v[1].m4s")).endsWith("\n0123456789");
-  }
-
-  @Test
-  void segmentIsNoFasterThanASlowDownlinkAndPlaylistIsNotDelayed() throws IOException {
-    downlinkBitsPerSecond = 6 * 8 / 0.3;
-    long startNs = System.nanoTime();
-
-    assertThat(sendRequest("GET", "v[1].m4s")).endsWith("\n0123456789");
-    assertThat(System.nanoTime() - startNs).isGreaterThan(299_000_000);
-    downlinkBitsPerSecond = 0.001;
-    assertThat(sendRequest("GET", "a.mpd")).endsWith("<MPD/>");
-  }
-
-  @Test
-  void lowerRateDoesNotApplyToBytesThatWereSentEarlier() throws IOException {
-    // The last of six bytes takes 1 s.
-    readHook = position -> downlinkBitsPerSecond = position < 7 ? Double.POSITIVE_INFINITY : 8;
-    long startNs = System.nanoTime();
-    assertThat(sendRequest("GET", "v[1].m4s")).endsWith("\n0123456789");
-    assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofSeconds(5));
   }
 
   /** The JVM reads the preference once, so {@link Ipv6Player} runs in its own. */

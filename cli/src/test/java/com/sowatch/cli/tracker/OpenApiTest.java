@@ -265,7 +265,8 @@ class OpenApiTest {
     callRoute("POST /v1/titles", registration);
     callRoute(
         "POST /v1/catalogue/registrations",
-        "{'titles':[" + registration + "],'replaced_retention_seconds':60}");
+        "{'titles':[%s],'replaced_retention_seconds':60,'trees':{'%s':{'digest':'%s','header_bytes':108}}}"
+            .formatted(registration, "0".repeat(64), "1".repeat(64)));
     callRoute(
         "POST /v1/catalogue/intact-titles", new String(callRoute("GET /v1/titles", ""), UTF_8));
     callRoute("POST /v1/viewer-verifications", "{'credential':'" + issueViewerCredential() + "'}");

@@ -10,7 +10,9 @@ import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One GET of a resource whose length is known or bounded, from an offset to its end. */
+/**
+ * One GET of a resource whose length is known or bounded, from an offset to its end, or of a range.
+ */
 public final class Download {
   /** Most overlapping requests are cancelled before they need more memory than this. */
   private static final int INITIAL_CAPACITY_BYTES = 64 * 1_024;
@@ -44,6 +46,14 @@ public final class Download {
 
   private boolean isEnded;
   @Nullable Channel channel;
+
+  /** The first byte of a request with a last one, or -1. */
+  long rangeOffset = -1;
+
+  boolean isCompressionAllowed;
+  boolean isCompressed;
+
+  private Runnable progressListener = () -> {};
 
   /** The response's HTTP status, or 0. */
   int status;
@@ -79,6 +89,16 @@ public final class Download {
     this.callback = callback;
   }
 
+  /** Asks for exactly the download's length from {@code firstByte}. Call it before the start. */
+  public void requestRange(long firstByte) {
+    rangeOffset = firstByte;
+  }
+
+  /** {@code listener} runs after each chunk, and may cancel the download. */
+  public void setProgressListener(Runnable listener) {
+    progressListener = listener;
+  }
+
   public int getReceivedBytes() {
     return receivedBytes;
   }
@@ -97,7 +117,12 @@ public final class Download {
 
   /** Returns the first {@code length} of the received bytes. */
   public ByteBuffer getFirstBytes(int length) {
-    return ByteBuffer.wrap(bytes, offset - bytesOffset, length);
+    return getBytesAt(offset, length);
+  }
+
+  /** Returns {@code length} received bytes from {@code resourceOffset}. */
+  public ByteBuffer getBytesAt(int resourceOffset, int length) {
+    return ByteBuffer.wrap(bytes, resourceOffset - bytesOffset, length);
   }
 
   /** Call after the end. Any number of attempts at one resource then together hold its length. */
@@ -138,14 +163,19 @@ public final class Download {
     }
   }
 
-  /** Lets the response give a length up to {@code maxLength}. Call it before the start. */
+  /**
+   * Lets the response give a length up to {@code maxLength}, and be in gzip. Call it before the
+   * start.
+   */
   void allowLength(int maxLength) {
     maxResourceLength = maxLength;
+    isCompressionAllowed = true;
   }
 
   /** Returns whether a response body of {@code contentLength} would complete the resource. */
   boolean acceptContentLength(long contentLength) {
-    if (contentLength < getRemainingBytes() || contentLength > maxResourceLength - offset) {
+    if (contentLength < (isCompressed ? 1 : getRemainingBytes())
+        || contentLength > maxResourceLength - offset) {
       return false;
     }
     resourceLength = offset + (int) contentLength;
@@ -179,6 +209,7 @@ public final class Download {
     }
     receivedBytes += length;
     pendingBytes = 0;
+    progressListener.run();
   }
 
   private void resizeBuffer(int newBytesOffset, int length) {

@@ -10,6 +10,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
@@ -38,7 +39,13 @@ class ResponseReader extends SimpleChannelInboundHandler<HttpObject> {
     var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, next.path);
     request.headers().set(HttpHeaderNames.HOST, next.source.endpoint().toString());
     request.headers().set(HttpHeaderNames.AUTHORIZATION, next.authorization);
-    if (next.offset > 0) {
+    if (next.isCompressionAllowed) {
+      request.headers().set(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.GZIP);
+    }
+    if (next.rangeOffset >= 0) {
+      long lastByte = next.rangeOffset + next.getRemainingBytes() - 1;
+      request.headers().set(HttpHeaderNames.RANGE, "bytes=" + next.rangeOffset + "-" + lastByte);
+    } else if (next.offset > 0) {
       request.headers().set(HttpHeaderNames.RANGE, "bytes=" + next.offset + "-");
     }
     var unused = channel.writeAndFlush(request).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
@@ -100,7 +107,12 @@ class ResponseReader extends SimpleChannelInboundHandler<HttpObject> {
       current.status = response.status().code();
       current.titleVersion = parseHeader(response, PieceProtocol.VERSION_HEADER, 0);
       current.ageSeconds = parseHeader(response, PieceProtocol.AGE_HEADER, Long.MAX_VALUE);
-      return current.status == (current.offset > 0 ? 206 : 200)
+      current.isCompressed =
+          current.isCompressionAllowed
+              && response
+                  .headers()
+                  .contains(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP, true);
+      return current.status == (current.offset > 0 || current.rangeOffset >= 0 ? 206 : 200)
           && current.acceptContentLength(HttpUtil.getContentLength(response, -1L));
     }
     ByteBuf content = ((HttpContent) message).content();

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Fetches a manifest of 1.9 MB in simulated time. Downloads share the downlink equally. */
-class ManifestFetcherTest {
+class MetadataFetcherTest {
   private static final int STEP_MS = 10;
   private static final Title TITLE = new Title(5, 60_000 * 250_000L, 250_000, 500);
   private static final Manifest MANIFEST =
@@ -197,15 +197,18 @@ class ManifestFetcherTest {
     renewedDescriptor = descriptor;
     channel.freezeTime();
     result =
-        new ManifestFetcher(
+        new MetadataFetcher<>(
                 channel.eventLoop(),
                 download -> startMsByDownload.put(download, nowMs),
+                MetadataRequest.forManifest(descriptor),
+                new MetadataFetcher.Preference(),
                 () -> descriptor,
                 () -> {
                   renewalCount++;
                   descriptor = renewedDescriptor;
-                })
-            .fetchManifest();
+                },
+                () -> {})
+            .startFetch();
   }
 
   private static Endpoint createEndpoint(int serverId) {

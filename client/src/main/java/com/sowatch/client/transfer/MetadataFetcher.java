@@ -4,15 +4,13 @@ import com.sowatch.client.logic.RequestPace;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.ServerAddress;
-import com.sowatch.protocol.Title;
-import com.sowatch.protocol.content.FileIndex;
-import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.source.http.PieceProtocol;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -25,12 +23,18 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets a manifest from the descriptor's servers. It asks one more server at every failure, at a
- * rising rate while all are silent, and at a falling rate while bytes arrive, in case another is
- * faster. Downloads share the downlink, so those that cannot finish first are cancelled. A
- * descriptor may lack a live server, so it is renewed while none of its servers delivers.
+ * Gets a manifest or a part of a tree from the descriptor's servers. It asks one more server at
+ * every failure, at a rising rate while all are silent, and at a falling rate while bytes arrive,
+ * in case another is faster. Downloads share the downlink, so those that cannot finish first are
+ * cancelled. A descriptor may lack a live server, so it is renewed while none of its servers
+ * delivers.
  */
-public final class ManifestFetcher {
+public final class MetadataFetcher<T> {
+  /** Remembers the server that delivered last, so that later fetches do not wait for a dead one. */
+  public static final class Preference {
+    private @Nullable ServerAddress server;
+  }
+
   /** Counts from the request to the last server, and from the last progress. */
   private static final int TIMEOUT_MS = 20_000;
 
@@ -62,6 +66,9 @@ public final class ManifestFetcher {
   private final Consumer<Download> downloader;
   private final Supplier<TitleDescriptor> descriptorSupplier;
   private final Runnable renewalRequester;
+  private final Runnable refusalListener;
+  private final MetadataRequest<T> request;
+  private final Preference preference;
   private final Set<ServerAddress> knownServers = new HashSet<>();
   private final Queue<ServerAddress> unaskedServers = new ArrayDeque<>();
 
@@ -76,7 +83,7 @@ public final class ManifestFetcher {
 
   private final List<Attempt> attempts = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
-  private final CompletableFuture<Manifest> result = new CompletableFuture<>();
+  private final CompletableFuture<T> result = new CompletableFuture<>();
   private final long startMs;
   private TitleDescriptor descriptor;
   private @Nullable Future<?> timer;
@@ -95,12 +102,19 @@ public final class ManifestFetcher {
    * @param downloader starts a download, as {@link Downloader#startDownload} does
    * @param descriptorSupplier returns the latest descriptor, always of the same title
    * @param renewalRequester asks for a newer descriptor, and must limit the rate of requests
+   * @param refusalListener runs when a server has answered, but not with the resource
    */
-  public ManifestFetcher(
+  public MetadataFetcher(
       EventLoop eventLoop,
       Consumer<Download> downloader,
+      MetadataRequest<T> request,
+      Preference preference,
       Supplier<TitleDescriptor> descriptorSupplier,
-      Runnable renewalRequester) {
+      Runnable renewalRequester,
+      Runnable refusalListener) {
+    this.request = request;
+    this.preference = preference;
+    this.refusalListener = refusalListener;
     this.eventLoop = eventLoop;
     this.downloader = downloader;
     this.descriptorSupplier = descriptorSupplier;
@@ -110,11 +124,8 @@ public final class ManifestFetcher {
     lastFailureMs = startMs;
   }
 
-  /**
-   * Callable on any thread. The manifest has been checked against the descriptor. Completing or
-   * cancelling the result ends the downloads.
-   */
-  public CompletableFuture<Manifest> fetchManifest() {
+  /** Callable on any thread. Completing or cancelling the result ends the downloads. */
+  public CompletableFuture<T> startFetch() {
     eventLoop.execute(() -> pollDownloads(true));
     var unused =
         result.whenCompleteAsync(
@@ -184,7 +195,10 @@ public final class ManifestFetcher {
   private void refreshServers(boolean isReceiving, long nowMs) {
     descriptor = descriptorSupplier.get();
     if (unaskedServers.isEmpty()) {
-      descriptor.servers().stream().filter(knownServers::add).forEach(unaskedServers::add);
+      descriptor.servers().stream()
+          .sorted(Comparator.comparing(server -> !server.equals(preference.server)))
+          .filter(knownServers::add)
+          .forEach(unaskedServers::add);
     }
     if (unaskedServers.isEmpty() && !isReceiving && nowMs >= startMs + RENEWAL_DELAY_MS) {
       renewalRequester.run();
@@ -238,15 +252,19 @@ public final class ManifestFetcher {
   private void onDownloadEnded(Attempt attempt, @Nullable FailureKind failure) {
     String cause = String.valueOf(failure == null ? FailureKind.CORRUPT : failure);
     try {
-      Manifest manifest = failure == null ? Manifest.decode(attempt.download.getBytes()) : null;
-      if (manifest != null && descriptor.matchesManifest(manifest)) {
-        result.complete(manifest);
+      if (failure == null) {
+        T value = request.decoder().apply(attempt.download);
+        preference.server = attempt.server;
+        result.complete(value);
         return;
       }
     } catch (IllegalArgumentException e) {
       cause = String.valueOf(e.getMessage());
     }
     attempts.remove(attempt);
+    if (failure != FailureKind.UNREACHABLE) {
+      refusalListener.run();
+    }
     long nowMs = readClockMs();
     if (!attempt.isUnansweredRetry()) {
       lastFailureMs = nowMs;
@@ -262,9 +280,13 @@ public final class ManifestFetcher {
   private void fail() {
     result.completeExceptionally(
         new IOException(
-            "none of the %d servers of title %d supplied its manifest; %d timed out; failures: %s"
+            "none of the %d servers of title %d supplied its %s; %d timed out; failures: %s"
                 .formatted(
-                    knownServers.size(), descriptor.title().id(), attempts.size(), failures)));
+                    knownServers.size(),
+                    descriptor.title().id(),
+                    request.name(),
+                    attempts.size(),
+                    failures)));
   }
 
   /** A running download from one server. */
@@ -278,18 +300,15 @@ public final class ManifestFetcher {
     Attempt(ServerAddress server, boolean isRetry) {
       this.isRetry = isRetry;
       this.server = server;
-      Title title = descriptor.title();
       download =
           new Download(
               new SourceAddress(server.endpoint(), server.keyFingerprint()),
-              PieceProtocol.formatManifestPath(title.id()),
+              request.path(),
               PieceProtocol.PASS_PREFIX + descriptor.accessPass(),
               0,
-              new Manifest.Layout(title.byteCount(), title.pieceBytes(), 0).getManifestLength(),
+              request.length(),
               failure -> onDownloadEnded(this, failure));
-      download.allowLength(
-          new Manifest.Layout(title.byteCount(), title.pieceBytes(), FileIndex.MAX_ENCODED_BYTES)
-              .getManifestLength());
+      request.configurer().accept(download);
     }
 
     boolean isUnansweredRetry() {

@@ -1,0 +1,156 @@
+package com.sowatch.client;
+
+import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.client.logic.ViewerAgent;
+import com.sowatch.client.storage.PieceCache.PieceId;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.source.runtime.AgentDriver;
+import io.netty.channel.EventLoop;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The open title's state on the event loop: its readers and its verified blocks. It fetches the
+ * manifest once that delays no reader, and caches the pieces that were complete before.
+ */
+final class Playback implements BlockCache.Host {
+  /** A link without a transfer for this long is idle, and not between a player's requests. */
+  private static final int IDLE_INTERVAL_MS = 400;
+
+  /** Until the manifest is there, the viewer uploads nothing and depends on servers for hashes. */
+  private static final int MAX_MANIFEST_DELAY_MS = 30_000;
+
+  private static final int MAX_UNCACHED_PIECE_COUNT = 4;
+
+  final OpenTitle title;
+  final BlockCache blocks;
+  final ReadScheduler reads;
+  private final TitleMetadata metadata;
+  private final ViewerAgent agent;
+  private final AgentDriver driver;
+  private final EventLoop eventLoop;
+  private final PieceTransfers transfers;
+  private final CacheWriter cacheWriter;
+  private final PieceInventory inventory;
+  private final Set<Integer> storingPieces = new HashSet<>();
+  private final long startMs;
+  private final long initialTransferCount;
+  private boolean isClosed;
+
+  Playback(
+      OpenTitle title,
+      ViewerAgent agent,
+      AgentDriver driver,
+      EventLoop eventLoop,
+      PieceTransfers transfers,
+      CacheWriter cacheWriter,
+      PieceInventory inventory,
+      long nowMs) {
+    this.title = title;
+    this.agent = agent;
+    this.driver = driver;
+    this.eventLoop = eventLoop;
+    this.transfers = transfers;
+    this.cacheWriter = cacheWriter;
+    this.inventory = inventory;
+    metadata = title.getMetadata();
+    startMs = nowMs;
+    initialTransferCount = transfers.getStartedCount();
+    blocks = new BlockCache(metadata, eventLoop, this);
+    reads = new ReadScheduler(agent, inventory, blocks, nowMs);
+    if (metadata.findManifest() == null) {
+      metadata.addManifestListener(() -> driver.postEvent(ignored -> onManifestLoaded()));
+      checkManifestNeed(initialTransferCount, nowMs);
+    }
+  }
+
+  @Override
+  public boolean isTransferring(int piece) {
+    return transfers.isTransferring(piece);
+  }
+
+  @Override
+  public int findWithheldOffset(int piece, int offset) {
+    return transfers.findWithheldOffset(piece, offset);
+  }
+
+  @Override
+  public void onHashesChanged(int piece) {
+    driver.postEvent(nowMs -> {
+      if (!isClosed) {
+        transfers.checkTransfers();
+        reads.onHashesChanged(piece, nowMs);
+      }
+    });
+  }
+
+  /** Returns when to poll next at the latest. */
+  long pollAgent(long nowMs) {
+    reads.renewWaits(nowMs);
+    long nextMs = agent.poll(nowMs);
+    storeCompletePieces();
+    return reads.renewWaits(nowMs) ? agent.poll(nowMs) : nextMs;
+  }
+
+  /** Caches the complete pieces that no transfer will: those of cancelled ones, and early ones. */
+  private void storeCompletePieces() {
+    Manifest manifest = metadata.findManifest();
+    if (manifest == null) {
+      return;
+    }
+    for (int piece : blocks.listPieces(PartialPiece::isComplete)) {
+      if (!isTransferring(piece) && storingPieces.add(piece)) {
+        var id = new PieceId(title.getTitle().id(), piece);
+        byte[] bytes = Objects.requireNonNull(blocks.findPiece(piece)).joinAllBlocks();
+        var unused =
+            cacheWriter
+                .verifyAndStore(id, manifest, bytes)
+                .thenAccept(result -> driver.postEvent(ignored -> finishStore(id, bytes, result)));
+      }
+    }
+  }
+
+  void close(long nowMs) {
+    isClosed = true;
+    reads.close(nowMs);
+  }
+
+  private void finishStore(PieceId id, byte[] bytes, CacheWriter.Result result) {
+    storingPieces.remove(id.piece());
+    blocks.removePiece(id.piece());
+    cacheWriter.applyResult(result);
+    if (!isClosed && result.isVerified()) {
+      reads.onPieceAccepted(id.piece(), bytes, result.isStored());
+      if (result.isStored()) {
+        inventory.addPieces(id.titleId(), id.piece(), id.piece() + 1);
+      }
+    }
+    cacheWriter.endStore(id);
+  }
+
+  private void onManifestLoaded() {
+    if (!isClosed) {
+      transfers.checkTransfers();
+    }
+  }
+
+  private void checkManifestNeed(long previousTransferCount, long nowMs) {
+    long transferCount = transfers.getStartedCount();
+    boolean isIdle = transfers.isIdle() && transferCount == previousTransferCount;
+    if ((isIdle && transferCount > initialTransferCount)
+        || nowMs - startMs >= MAX_MANIFEST_DELAY_MS
+        || blocks.listPieces(PartialPiece::isComplete).size() >= MAX_UNCACHED_PIECE_COUNT) {
+      metadata.requestManifest();
+    } else if (!isClosed) {
+      // A transfer that is running now must not count as idle time.
+      long idleCount = transfers.isIdle() ? transferCount : -1;
+      var unused =
+          eventLoop.schedule(
+              () -> driver.postEvent(laterMs -> checkManifestNeed(idleCount, laterMs)),
+              IDLE_INTERVAL_MS,
+              TimeUnit.MILLISECONDS);
+    }
+  }
+}
