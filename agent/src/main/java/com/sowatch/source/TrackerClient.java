@@ -220,9 +220,9 @@ public final class TrackerClient {
     allocator.keepMinimumBudgets();
   }
 
-  /** Offers no slot until every budget that has been offered so far must have expired. */
-  public void startRestartHold(long nowMs) {
-    allocator.startHold(nowMs + Timing.BUDGET_RECLAIM_MS);
+  /** Offers no slot until every budget offered up to {@code lastOfferMs} must have expired. */
+  public void startRestartHold(long lastOfferMs) {
+    allocator.startHold(lastOfferMs + Timing.BUDGET_RECLAIM_MS);
   }
 
   /** Call once every shard that an earlier process could have used has confirmed its leases. */

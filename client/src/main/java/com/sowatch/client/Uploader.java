@@ -1,6 +1,7 @@
 package com.sowatch.client;
 
 import com.sowatch.client.logic.ViewerSettings;
+import com.sowatch.client.storage.OfferLog;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
@@ -17,6 +18,8 @@ import com.sowatch.source.tls.SourceIdentity;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.quic.QuicSslContext;
 import io.netty.handler.ssl.SslContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,8 @@ final class Uploader {
   private final PeerNetwork network;
   private final PieceServer server;
   private final UploadAdmission admission;
+  private final OfferLog offerLog;
+  private final Executor diskExecutor;
   private final int maxSlotCount;
   private final ViewerInterceptor interceptor;
   private final IntConsumer offerListener;
@@ -56,6 +61,8 @@ final class Uploader {
       PeerNetwork network,
       PieceServer server,
       UploadAdmission admission,
+      OfferLog offerLog,
+      Executor diskExecutor,
       int maxSlotCount,
       ViewerInterceptor interceptor,
       IntConsumer offerListener) {
@@ -63,6 +70,8 @@ final class Uploader {
     this.network = network;
     this.server = server;
     this.admission = admission;
+    this.offerLog = offerLog;
+    this.diskExecutor = diskExecutor;
     this.maxSlotCount = maxSlotCount;
     this.offerListener = offerListener;
     uplink = new UplinkMonitor(maxSlotCount * ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
@@ -116,7 +125,7 @@ final class Uploader {
                               connection -> server.serveRelayed(connection, tcpContext));
                     }
                     isServing = true;
-                    updateOffer();
+                    extendOfferLog();
                   });
                 },
                 PeerNetwork::startThread)
@@ -185,8 +194,26 @@ final class Uploader {
     return admission.getStatistics().activeCount() > 0;
   }
 
-  private void updateOffer() {
-    int slotCount = isServing && isEnabled && !isYielding ? maxSlotCount : 0;
+  private void extendOfferLog() {
+    EventLoop eventLoop = network.sockets().eventLoop();
+    if (network.sockets().udp().getChannel().isOpen()) {
+      var unused =
+          CompletableFuture.runAsync(offerLog::extendRecord, diskExecutor)
+              .thenRunAsync(
+                  () -> {
+                    updateOffer();
+                    var unusedTimer =
+                        eventLoop.schedule(
+                            this::extendOfferLog, OfferLog.INTERVAL_MS, TimeUnit.MILLISECONDS);
+                  },
+                  eventLoop);
+    }
+  }
+
+  /** Call before each poll of the agent too, since the {@link OfferLog} may have fallen behind. */
+  void updateOffer() {
+    int slotCount =
+        isServing && isEnabled && !isYielding && offerLog.isOfferAllowed() ? maxSlotCount : 0;
     if (slotCount != offeredSlotCount) {
       offeredSlotCount = slotCount;
       offerListener.accept(slotCount);

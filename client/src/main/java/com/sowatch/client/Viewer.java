@@ -67,7 +67,12 @@ public final class Viewer implements AutoCloseable {
             cache,
             new ElapsedClock(MonotonicClock::readMs, options.wallClockMs));
     long incarnation = new SecureRandom().nextLong();
-    start = new ViewerAgent.Start(incarnation, credentials.isRestart(), state.readMapVersion());
+    start =
+        new ViewerAgent.Start(
+            incarnation,
+            credentials.isRestart(),
+            state.readMapVersion(),
+            state.getOfferLog().getOfflineMs());
     admission =
         new UploadAdmission(
             incarnation, options.slotCount, credentials.getCredential().sessionKey());

@@ -142,7 +142,14 @@ final class ViewerSession
     server = new PieceServer(options.slotCount, this, admission, diskExecutor, options.interceptor);
     uploader =
         new Uploader(
-            network, server, admission, options.slotCount, options.interceptor, this::offerSlots);
+            network,
+            server,
+            admission,
+            state.getOfferLog(),
+            diskExecutor,
+            options.slotCount,
+            options.interceptor,
+            this::offerSlots);
     this.network = network;
     copyGrants = new CopyGrants(options.selectAccount(), metadataProvider::loadManifest, eventLoop);
     transport =
@@ -527,7 +534,8 @@ final class ViewerSession
   }
 
   private void offerSlots(int slotCount) {
-    driver.postEvent(nowMs -> getAgent().setSlotCount(slotCount, nowMs));
+    getAgent().setSlotCount(slotCount, MonotonicClock.readMs());
+    driver.postEvent(ignored -> {});
   }
 
   private ViewerAgent getAgent() {
@@ -542,6 +550,7 @@ final class ViewerSession
     if (agent == null) {
       return Long.MAX_VALUE;
     }
+    uploader.updateOffer();
     downlinkLimitBytesPerMs = agent.getDownlinkLimitBytesPerMs(nowMs);
     return playing == null ? agent.poll(nowMs) : playing.pollAgent(nowMs);
   }

@@ -35,8 +35,13 @@ public final class ViewerAgent {
    * @param isRestart whether the peer id has been used before; if so, slots are offered only after
    *     the earlier budgets must have expired
    * @param mapVersion the last value of {@link ViewerEnvironment#persistMapVersion}, or 0
+   * @param offlineMs a proven lower bound on the time since an earlier process last offered a slot
    */
-  public record Start(long incarnation, boolean isRestart, long mapVersion) {}
+  public record Start(long incarnation, boolean isRestart, long mapVersion, long offlineMs) {
+    public Start(long incarnation, boolean isRestart, long mapVersion) {
+      this(incarnation, isRestart, mapVersion, 0);
+    }
+  }
 
   private static final int MAX_BURST_TRANSFER_MS = 500;
 
@@ -83,6 +88,9 @@ public final class ViewerAgent {
             random,
             nowMs);
     client = requester.getClient();
+    if (start.isRestart()) {
+      client.startRestartHold(nowMs - start.offlineMs());
+    }
     setSlotRate(settings.slotBitsPerSecond());
     SwarmMembership membership = requester.getMembership();
     copier =

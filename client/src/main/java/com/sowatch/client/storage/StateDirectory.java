@@ -33,7 +33,14 @@ public final class StateDirectory implements AutoCloseable {
   private static final String FORMAT = "sowatch-viewer-state/1";
   private static final int MAX_FILE_BYTES = 4_096;
   private static final Set<String> ENTRY_NAMES =
-      Set.of("format", "lock", "credential", "map-version", "map-version-copy", "cache");
+      Set.of(
+          "format",
+          "lock",
+          "credential",
+          "map-version",
+          "map-version-copy",
+          "cache",
+          OfferLog.FILE_NAME);
 
   /** Closing any descriptor of a file drops the process's POSIX lock, so never open it twice. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -48,6 +55,7 @@ public final class StateDirectory implements AutoCloseable {
 
   private final Path directory;
   private final LogThrottle warningThrottle = new LogThrottle();
+  private @Nullable OfferLog offerLog;
   private @Nullable FileChannel lockFile;
   private @Nullable Object lockFileKey;
   private @Nullable Credential credential;
@@ -85,6 +93,13 @@ public final class StateDirectory implements AutoCloseable {
 
   public Path getCacheDirectory() {
     return directory.resolve("cache");
+  }
+
+  public synchronized OfferLog getOfferLog() {
+    if (offerLog == null) {
+      offerLog = new OfferLog(directory, OfferLog.Machine.readCurrent());
+    }
+    return offerLog;
   }
 
   public synchronized @Nullable Credential readCredential() {
@@ -130,6 +145,9 @@ public final class StateDirectory implements AutoCloseable {
   public synchronized void close() throws IOException {
     if (isClosed) {
       return;
+    }
+    if (offerLog != null) {
+      offerLog.close();
     }
     // A directory that the user has deleted stays deleted.
     if (Files.exists(directory)) {

@@ -15,12 +15,15 @@ import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,12 +38,14 @@ class PeerPathsTest {
   private final CloseStack resources = new CloseStack();
   private TestPeer viewer;
   private TestPeer source;
+  private TestPeer relay;
 
   @BeforeEach
   void startPeers(@TempDir java.nio.file.Path directory) throws IOException {
     IoThreads threads = resources.push(new IoThreads(2, 1));
     viewer = resources.push(new TestPeer(threads, directory.resolve("viewer")));
     source = resources.push(new TestPeer(threads, directory.resolve("source")));
+    relay = resources.push(new TestPeer(threads, directory.resolve("relay")));
   }
 
   @AfterEach
@@ -83,6 +88,36 @@ class PeerPathsTest {
           .isEqualTo(FailureKind.UNREACHABLE);
     }
     assertThat(source.admission.getStatistics().ticketedCount()).isZero();
+  }
+
+  @Test
+  void relayForwardsPiecesAndCountsThemAsUploads() {
+    Path path = viewer.openRelayedPath(source, relay, relay.getEndpoint(true));
+
+    for (int i = 0; i < 3; i++) {
+      TestPeer.Fetch fetch = viewer.startFetch(path, source.createTicket(1), 0);
+      assertThat(fetch.awaitFailure()).isNull();
+      assertThat(fetch.getBytes()).isEqualTo(source.content);
+    }
+    await().until(() -> relay.admission.getStatistics().byteCount() > 2.9 * TestPeer.PIECE_BYTES);
+  }
+
+  @Test
+  void bytesThatARelayAltersEndThePathAndNeverArrive() throws IOException {
+    ServerSocket proxy = resources.push(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    Thread.startVirtualThread(() -> forwardAndAlter(proxy, 1_000_000));
+    Path path =
+        viewer.openRelayedPath(
+            source, relay, relay.getEndpoint(true).withPort(proxy.getLocalPort()));
+
+    TestPeer.Fetch fetch = viewer.startFetch(path, source.createTicket(1), 0);
+
+    assertThat(fetch.awaitFailure()).isEqualTo(FailureKind.UNREACHABLE);
+    int receivedBytes = fetch.download().getReceivedBytes();
+    assertThat(receivedBytes).isBetween(900_000, 1_000_000);
+    assertThat(Arrays.copyOf(fetch.getBytes(), receivedBytes))
+        .isEqualTo(Arrays.copyOf(source.content, receivedBytes));
+    await().until(() -> viewer.failedPaths.contains(path));
   }
 
   @Test
@@ -225,5 +260,27 @@ class PeerPathsTest {
     TestPeer.Fetch fetch = viewer.startFetch(path, source.createTicket(1), 0);
     await().until(() -> fetch.download().getReceivedBytes() > 0);
     return fetch;
+  }
+
+  /**
+   * Connects the proxy's one client to the relay, and inverts the relay's byte at {@code offset}.
+   */
+  private void forwardAndAlter(ServerSocket proxy, int offset) {
+    try (Socket client = proxy.accept();
+        var upstream =
+            new Socket(InetAddress.getLoopbackAddress(), relay.getEndpoint(true).port())) {
+      Thread.startVirtualThread(
+          new FutureTask<>(() -> client.getInputStream().transferTo(upstream.getOutputStream())));
+      byte[] buffer = new byte[8_192];
+      for (int remaining = offset; remaining > 0; ) {
+        int count = upstream.getInputStream().read(buffer, 0, Math.min(remaining, buffer.length));
+        client.getOutputStream().write(buffer, 0, count);
+        remaining -= count;
+      }
+      client.getOutputStream().write(~upstream.getInputStream().read());
+      upstream.getInputStream().transferTo(client.getOutputStream());
+    } catch (IOException _) {
+      // The viewer has closed the connection.
+    }
   }
 }

@@ -7,6 +7,7 @@ import com.sowatch.client.logic.Path;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.auth.KeyRing;
@@ -22,12 +23,15 @@ import com.sowatch.source.net.TcpListener;
 import com.sowatch.source.net.UdpSocket;
 import com.sowatch.source.quic.QuicLibrary;
 import com.sowatch.source.quic.QuicSocket;
+import com.sowatch.source.relay.RelayDialer;
+import com.sowatch.source.relay.RelayServer;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.storage.StoredPiece;
 import com.sowatch.source.tls.SourceIdentity;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -69,6 +73,7 @@ final class TestPeer implements PieceStore, AutoCloseable {
   private final TcpListener tcp;
   private final PieceServer server;
   private final PeerPaths paths;
+  private final RelayDialer relayDialer;
   private final Manifest manifest;
   private final java.nio.file.Path file;
 
@@ -87,7 +92,10 @@ final class TestPeer implements PieceStore, AutoCloseable {
     udp = UdpSocket.bind(loop, new InetSocketAddress(0), UdpSocket.Capacity.MEDIUM);
     tcp = new TcpListener(loop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     server = new PieceServer(1, this, admission, threads.getDiskExecutor(), SourceInterceptor.NONE);
-    server.serveTcp(tcp, identity.createServerContext());
+    SslContext tlsContext = identity.createServerContext();
+    new RelayServer(server, admission, SourceInterceptor.NONE).serveTcp(tcp, tlsContext);
+    relayDialer =
+        new RelayDialer(loop, null, connection -> server.serveRelayed(connection, tlsContext));
     assertThat(QuicLibrary.tryLoad()).isTrue();
     var quic = new CompletableFuture<Optional<QuicSocket>>();
     runOnLoop(() -> {
@@ -127,6 +135,23 @@ final class TestPeer implements PieceStore, AutoCloseable {
     Path path = startOpening(endpoint, fingerprint, isTcp);
     await().until(() -> openedPaths.contains(path));
     return path;
+  }
+
+  /** The viewer dials {@code endpoint}, which leads to {@code relay}. */
+  Path openRelayedPath(TestPeer source, TestPeer relay, Endpoint endpoint) {
+    var path = new Path(1, endpoint, source.getFingerprint(), true);
+    path.setRelay(new Relay(2, relay.createRelayTicket(Relay.VIEWER_END)));
+    runOnLoop(() -> paths.openPath(path));
+    source.runOnLoop(() ->
+        source.relayDialer.dialRelay(
+            relay.getEndpoint(true), relay.createRelayTicket(Relay.SOURCE_END)));
+    await().until(() -> openedPaths.contains(path));
+    return path;
+  }
+
+  private Ticket createRelayTicket(int end) {
+    var ticket = new Ticket(5, 100_000, end, INCARNATION, MonotonicClock.readMs() + 60_000, 0, 0);
+    return new TicketSigner().signTicket(sessionKey, ticket);
   }
 
   void closePath(Path path) {

@@ -224,6 +224,6 @@ public final class Arrivals {
     nextSerial = Math.addExact(nextSerial, groupCount);
     var cache =
         new StoredCache(session.findPlayedRuns(nowMs, profile.cachePieceCount()), List.of());
-    starter.accept(new ViewerPlan(peerId, kind, profile, session, cache, 0, false), nowMs);
+    starter.accept(new ViewerPlan(peerId, kind, profile, session, cache, 0, false, 0), nowMs);
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class DevicePool {
   private static final int MAX_DRAW_COUNT = 10_000;
 
-  private record StoredState(StoredCache cache, long mapVersion) {}
+  private record StoredState(StoredCache cache, long mapVersion, long endMs) {}
 
   private final World world;
   private final Devices devices;
@@ -61,7 +61,7 @@ final class DevicePool {
         StoredState state = states[index];
         if (state == null) {
           List<Session.Run> playedRuns = session.findPlayedRuns(nowMs, Integer.MAX_VALUE);
-          state = new StoredState(history.createCache(deviceIndex, profile, playedRuns), 0);
+          state = new StoredState(history.createCache(deviceIndex, profile, playedRuns), 0, 0);
         }
         // An initial viewer's process started with its session, before the run.
         boolean isRestart = states[index] != null || session.steps().getFirst().timeMs() == nowMs;
@@ -72,7 +72,8 @@ final class DevicePool {
             session,
             state.cache(),
             state.mapVersion(),
-            isRestart);
+            isRestart,
+            state.endMs());
       }
     }
     return null;
@@ -90,7 +91,7 @@ final class DevicePool {
     if (index >= 0) {
       // A viewer that has crashed may restart until its session ends.
       sessionEndTimesMs[index] = Math.max(nowMs, viewer.session.endMs());
-      states[index] = new StoredState(viewer.storeCache(), viewer.mapVersion);
+      states[index] = new StoredState(viewer.storeCache(), viewer.mapVersion, nowMs);
     }
   }
 

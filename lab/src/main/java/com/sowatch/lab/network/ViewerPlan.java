@@ -1,5 +1,6 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.client.storage.OfferLog;
 import com.sowatch.lab.history.StoredCache;
 import com.sowatch.lab.workload.Session;
 import com.sowatch.lab.workload.ViewerProfile;
@@ -9,6 +10,7 @@ import com.sowatch.lab.workload.ViewerProfile;
  *
  * @param mapVersion what an earlier process stored
  * @param isRestart whether an earlier process had the same id
+ * @param lastOfferMs the latest run time at which that process can have offered a slot
  */
 public record ViewerPlan(
     long peerId,
@@ -17,7 +19,8 @@ public record ViewerPlan(
     Session session,
     StoredCache cache,
     long mapVersion,
-    boolean isRestart) {
+    boolean isRestart,
+    long lastOfferMs) {
   /** Why the process starts. */
   public enum Kind {
     FIRST_START,
@@ -26,5 +29,12 @@ public record ViewerPlan(
     RESTART,
     /** It is not scored, and leaves if its join is shed. */
     JOIN_STORM
+  }
+
+  /**
+   * Returns what the SDK's {@link OfferLog} would prove, at worst, on a clock of {@code clockRate}.
+   */
+  long proveOfflineMs(double clockRate, long nowMs) {
+    return Math.max(0, (long) (clockRate * (nowMs - lastOfferMs)) - OfferLog.LEAD_MS);
   }
 }

@@ -1,0 +1,139 @@
+package com.sowatch.client.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records how long a viewer may have offered slots, so that its next process can prove that those
+ * offers have expired. The proof uses the machine's monotonic clock, which counts from its boot.
+ * Where the system does not identify the boot, nothing is proved. See journal/restart-hold.md.
+ */
+public final class OfferLog {
+  static final String FILE_NAME = "offered-until";
+
+  /** Call {@link #extendRecord} this often. */
+  public static final int INTERVAL_MS = 5_000;
+
+  /** How far ahead a record reaches, which is how long a write may take. */
+  public static final int LEAD_MS = 20_000;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(OfferLog.class);
+  private static final Pattern RECORD = Pattern.compile("([0-9a-f]*) ([0-9a-f-]+) ([0-9]{1,18})\n");
+  private static final int MAX_FILE_BYTES = 256;
+
+  /** The identities are empty if unknown. {@code uptimeMs} is the time since the boot. */
+  public record Machine(
+      String machineId, String bootId, LongSupplier uptimeMs, LongSupplier wallClockMs) {
+    /** On Linux, {@link System#nanoTime} is the same clock in every process. */
+    public static Machine readCurrent() {
+      return new Machine(
+          readSmallFile(Path.of("/etc/machine-id")).strip(),
+          readSmallFile(Path.of("/proc/sys/kernel/random/boot_id")).strip(),
+          () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+          System::currentTimeMillis);
+    }
+  }
+
+  private final Path file;
+  private final Machine machine;
+  private final long offlineMs;
+  private volatile long recordedUntilMs = Long.MIN_VALUE;
+  private boolean isClosed;
+
+  /** Reads the previous process's record. Call while the state directory is locked. */
+  public OfferLog(Path stateDirectory, Machine machine) {
+    file = stateDirectory.resolve(FILE_NAME);
+    this.machine = machine;
+    offlineMs = Math.max(0, readOfflineMs());
+  }
+
+  /** Returns a lower bound on the time from the last offer of an earlier process to this start. */
+  public long getOfflineMs() {
+    return offlineMs;
+  }
+
+  /** Returns whether slots may be offered now: no record would mislead the next process. */
+  public boolean isOfferAllowed() {
+    return machine.uptimeMs.getAsLong() < recordedUntilMs;
+  }
+
+  /** Blocks on the disk. No sync is needed, since only a reboot loses the page cache. */
+  public synchronized void extendRecord() {
+    if (isClosed) {
+      return;
+    }
+    long untilMs = machine.uptimeMs.getAsLong() + LEAD_MS;
+    try {
+      try {
+        Files.writeString(
+            file,
+            machine.machineId + " " + machine.bootId + " " + untilMs + "\n",
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.TRUNCATE_EXISTING,
+            LinkOption.NOFOLLOW_LINKS);
+      } catch (IOException e) {
+        if (Files.isRegularFile(file)) {
+          Files.delete(file);
+        }
+      }
+      recordedUntilMs = untilMs;
+    } catch (IOException e) {
+      LOGGER.debug("Offering no slots, because {} can be neither written nor deleted", file, e);
+    }
+  }
+
+  /** Waits for a write in progress, since the next process may lock the directory. */
+  public synchronized void close() {
+    isClosed = true;
+  }
+
+  private long readOfflineMs() {
+    Matcher record = RECORD.matcher(readSmallFile(file));
+    if (machine.bootId.isEmpty() || !record.matches()) {
+      return 0;
+    }
+    long offeredUntilMs;
+    if (record.group(2).equals(machine.bootId)) {
+      offeredUntilMs = Long.parseLong(record.group(3));
+    } else if (!machine.machineId.isEmpty() && record.group(1).equals(machine.machineId)) {
+      offeredUntilMs = 0;
+    } else {
+      return 0;
+    }
+    try {
+      // A restored copy has an old record, but a recent change time. This can only lengthen the
+      // hold.
+      long changedMs = ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis();
+      return Math.min(
+          machine.uptimeMs.getAsLong() - offeredUntilMs,
+          machine.wallClockMs.getAsLong() - changedMs - LEAD_MS);
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  /** Returns an empty text if the file is missing or unreadable. */
+  private static String readSmallFile(Path path) {
+    if (!Files.isRegularFile(path)) {
+      return "";
+    }
+    try (InputStream input = Files.newInputStream(path)) {
+      return new String(input.readNBytes(MAX_FILE_BYTES), StandardCharsets.US_ASCII);
+    } catch (IOException e) {
+      return "";
+    }
+  }
+}
