@@ -7,6 +7,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Matching viewers to peers in a moving swarm](matching.md)
 - [Closing the gap to half the baseline's cost](turn-taking.md)
 - [Selling slot time](slot-time.md)
+- [Keeping windows under delay](window-delay.md)
+- [No hold for a viewer that was provably offline](restart-hold.md)
 - [Fetching early, and out of order](early-fetching.md)
 - [A fair baseline, and a true bound](sticky-baseline.md)
 - [Random workloads](random-workloads.md)

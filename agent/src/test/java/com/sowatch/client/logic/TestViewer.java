@@ -189,6 +189,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
   int firstByteDelayMs;
   int pauseAfterFirstByteMs;
   int replyDelayMs;
+  long offlineMs;
 
   /** Above 0, the first bytes from each source arrive in slow start. */
   int slowStartRoundTripMs;
@@ -485,7 +486,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
                 ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND,
                 true,
                 copyBytesPerHour),
-            new ViewerAgent.Start(incarnation, isRestart, persistedMapVersion),
+            new ViewerAgent.Start(incarnation, isRestart, persistedMapVersion, offlineMs),
             cluster.directory,
             inventory,
             this,

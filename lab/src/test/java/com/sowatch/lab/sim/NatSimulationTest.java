@@ -81,6 +81,20 @@ class NatSimulationTest {
     assertPlaysWithoutFault(measurements);
   }
 
+  /** Few open peers hold a given piece, so many pieces of the others need a relay. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "timeline: [{at: 5s, event: kill_tracker, tracker: busiest}]"})
+  void openPeersRelayBetweenRoutersThatCannotConnect(String overrides) throws IOException {
+    Measurements measurements =
+        runScenario(
+            Policy.SOWATCH, "open: 0.1, dependent_mapping: 0.8, udp_blocked: 0.1", overrides);
+
+    assertThat(measurements.getTotal(Metric.RELAYED_BYTES))
+        .isGreaterThan(measurements.getTotal(Metric.PLAYED_BYTES) / 50);
+    assertThat(measurements.getTotal(Metric.RELAY_DETOUR_BYTES)).isZero();
+    assertPlaysWithoutFault(measurements);
+  }
+
   @Test
   void withoutTraversalNoPeerBehindNatUploads() throws IOException {
     Measurements measurements =
