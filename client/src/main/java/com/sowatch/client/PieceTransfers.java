@@ -23,6 +23,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the agent's transfers. It verifies blocks as they arrive if it has their hashes, and else
@@ -72,6 +74,8 @@ final class PieceTransfers {
       return verifiedBytes;
     }
   }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(PieceTransfers.class);
 
   private final AgentDriver driver;
   private final Downloader downloader;
@@ -150,6 +154,7 @@ final class PieceTransfers {
     startedCount++;
     requestNeededHashes(transfer);
     activeTransfers.add(transfer);
+    LOGGER.debug("Starting {}", transfer);
     interceptor.onTransferStarted(transfer);
     if (path == null) {
       downloader.startDownload(download);
@@ -323,6 +328,8 @@ final class PieceTransfers {
     if (!activeTransfers.remove(transfer)) {
       return false;
     }
+    LOGGER.debug(
+        "{} after {} bytes: {}", outcome, getDownload(transfer).getReceivedBytes(), transfer);
     interceptor.onTransferEnded(transfer, getDownload(transfer), failure);
     getDownload(transfer).releaseUnusedMemory();
     Source source = transfer.getSource();

@@ -130,4 +130,17 @@ public final class Transfer {
   public void setAttachment(Object newAttachment) {
     attachment = newAttachment;
   }
+
+  @Override
+  public String toString() {
+    return "bytes "
+        + offset
+        + " to "
+        + endOffset
+        + " of piece "
+        + piece
+        + " from source "
+        + source.getSourceId()
+        + (isDirect() ? ", directly" : "");
+  }
 }

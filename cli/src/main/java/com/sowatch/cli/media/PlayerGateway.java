@@ -123,6 +123,7 @@ final class PlayerGateway implements AutoCloseable {
   }
 
   private void sendFile(HttpCall call) throws IOException {
+    LOGGER.debug("A player asks for {}", call.getPathParameter("path"));
     call.interruptOnDisconnect();
     call.setResponseHeader("Cache-Control", "no-store");
     try {
@@ -140,6 +141,7 @@ final class PlayerGateway implements AutoCloseable {
           call.sendHeaders(304, HttpCall.UNKNOWN_LENGTH);
         } else {
           sendRange(call, file, range, channel);
+          LOGGER.debug("Sent {}", file.path());
         }
       }
     } catch (TitleWithdrawnException e) {

@@ -21,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gets a manifest or a part of a tree from the descriptor's servers. It asks one more server at
@@ -34,6 +36,8 @@ public final class MetadataFetcher<T> {
   public static final class Preference {
     private @Nullable ServerAddress server;
   }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataFetcher.class);
 
   /** Counts from the request to the last server, and from the last progress. */
   private static final int TIMEOUT_MS = 20_000;
@@ -179,6 +183,7 @@ public final class MetadataFetcher<T> {
     lastRequestMs = nowMs;
     requestCount++;
     attempts.add(attempt);
+    LOGGER.debug("Asking {} for the {}", attempt.server.endpoint(), request.name());
     downloader.accept(attempt.download);
   }
 
@@ -254,6 +259,7 @@ public final class MetadataFetcher<T> {
     try {
       if (failure == null) {
         T value = request.decoder().apply(attempt.download);
+        LOGGER.debug("Got {} bytes of the {}", attempt.download.getReceivedBytes(), request.name());
         preference.server = attempt.server;
         result.complete(value);
         return;
