@@ -7,32 +7,18 @@ delay.
 """
 
 import os
-import struct
-from pathlib import Path
 
-from harness.processes import run_command
 from harness.script import IS_CONTROL, run_test
-from harness.waiting import log_message
+from sync_delay import preload_sync_delay, set_sync_delay
 from topology import create_pinned_cluster, list_led_groups, start_pinned_lab
 
 DELAY_START_SECOND, DELAY_END_SECOND, END_SECOND, WINDOW_SECONDS = 15, 55, 62, 10
 
 
-def set_sync_delay(tracker, delay_ms):
-    log_message(f"{tracker.name}: sync delay {delay_ms} ms")
-    with open(tracker.environment["SYNC_DELAY_FILE"], "r+b") as delay_file:
-        delay_file.write(struct.pack("I", delay_ms))
-
-
 def check_unanswered_share():
     delay_ms = 0 if IS_CONTROL else int(os.environ.get("SYNC_DELAY_MS", 50))
     cluster, _ = create_pinned_cluster("512m")
-    library_file = Path("sync_delay.so").resolve()
-    run_command("gcc -O2 -shared -fPIC -o", library_file, Path(__file__).with_name("sync_delay.c"))
-    for tracker in cluster.trackers.values():
-        delay_file = tracker.directory / "sync-delay"
-        delay_file.write_bytes(bytes(4))
-        tracker.environment = {"LD_PRELOAD": str(library_file), "SYNC_DELAY_FILE": str(delay_file)}
+    preload_sync_delay(cluster)
     cluster.found_cluster()
     lab = start_pinned_lab(
         cluster, f"warm_up: 45s\nduration: {END_SECOND}s\nviewers: {{count: 5000}}\n", heap="1200m"
