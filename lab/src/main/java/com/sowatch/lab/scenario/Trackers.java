@@ -46,6 +46,8 @@ public record Trackers(
    * @param routingDelay the longest time for a routing table to reach a leader
    * @param mapDelay the longest time for a map version to reach a leader
    * @param exchangeMicroseconds a serving thread's time for one acknowledged exchange
+   * @param coldCostFactor multiplies that time at a restart
+   * @param compileTime after a restart, in which that factor falls to 1
    */
   public record Timing(
       @Default("5ms") @Range(max = 60) Duration commitDelay,
@@ -53,7 +55,9 @@ public record Trackers(
       @Default("5s") Duration catchUpTime,
       @Default("200ms") Duration routingDelay,
       @Default("2s") Duration mapDelay,
-      @Default("16") @Range(max = 1_000_000) double exchangeMicroseconds) {}
+      @Default("16") @Range(max = 1_000_000) double exchangeMicroseconds,
+      @Default("4") @Range(min = 1, max = 100) double coldCostFactor,
+      @Default("20s") @Range(min = 0.001) Duration compileTime) {}
 
   public boolean hasCapacityLimit() {
     return packetLimit != null || cpuLimit != null;

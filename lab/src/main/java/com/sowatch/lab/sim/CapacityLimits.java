@@ -15,6 +15,8 @@ final class CapacityLimits {
   private double trackerRate;
   private double threadRate;
 
+  private long compiledMs = Long.MIN_VALUE;
+
   CapacityLimits(Scenario scenario) {
     settings = scenario.trackers();
     exchangeCostMs = settings.timing().exchangeMicroseconds() / 1_000;
@@ -29,6 +31,17 @@ final class CapacityLimits {
 
   /** Returns a serving thread's time for one acknowledged exchange. */
   double getExchangeCostMs(long nowMs) {
+    Trackers.Timing timing = settings.timing();
+    double coldShare =
+        nowMs < compiledMs ? (double) (compiledMs - nowMs) / timing.compileTime().toMillis() : 0;
+    return getWarmCostMs(nowMs) * (1 + coldShare * (timing.coldCostFactor() - 1));
+  }
+
+  void recordRestart(long nowMs) {
+    compiledMs = nowMs + settings.timing().compileTime().toMillis();
+  }
+
+  private double getWarmCostMs(long nowMs) {
     return settings.cpuLimit() == null || threadRate == 0
         ? exchangeCostMs
         : 1_000 / (threadRate * settings.applyLimitRamp(settings.cpuLimit(), nowMs - startMs));

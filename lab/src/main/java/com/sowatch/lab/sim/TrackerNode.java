@@ -185,6 +185,7 @@ final class TrackerNode {
         isRunning = true;
         pauseEndMs = 0;
         generation++;
+        limits.recordRestart(nowMs);
         isolationDetector = new IsolationDetector();
         diskGeneration += isIntact ? 0 : 1;
         context = startProcess(getRouting(), isIntact ? context.topology : MapTopology.EMPTY);

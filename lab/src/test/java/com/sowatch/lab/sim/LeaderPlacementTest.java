@@ -11,9 +11,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderPlacementTest {
@@ -26,8 +29,8 @@ class LeaderPlacementTest {
       catalogue: {titles: 60}
       servers: {classes: {standard: {clusters: 10, machines: 1}}}
       viewers: {count: 1000}
-      trackers: {count: 3, shards: 3}
-      timeline: [{at: 10s, tracker: 0, event: %s}]
+      trackers: {count: 3, shards: 3, %s}
+      timeline: [%s]
       """;
 
   @TempDir Path directory;
@@ -59,15 +62,36 @@ class LeaderPlacementTest {
         .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS) / 200);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "4, true"})
+  void restartsInQuickSuccessionOverloadOnlyColdTrackers(int coldCostFactor, boolean isPaced)
+      throws IOException {
+    Measurements run =
+        runScenario(
+            "cpu_limit: 2, timing: {cold_cost_factor: %d}".formatted(coldCostFactor),
+            IntStream.range(0, 3)
+                .mapToObj(index ->
+                    "{at: %ds, tracker: %d, event: restart_tracker}"
+                        .formatted(5 + 7 * index, index))
+                .collect(Collectors.joining(",")));
+
+    assertThat(run.getTotal(Metric.PACED_REPLIES) > 0).isEqualTo(isPaced);
+  }
+
   private static long sumSeries(Measurements run, Metric metric) {
     return Arrays.stream(run.getSeries(metric), 27, 40).sum();
   }
 
   private Measurements runScenario(String event) throws IOException {
+    return runScenario("", "{at: 10s, tracker: 0, event: %s}".formatted(event));
+  }
+
+  private Measurements runScenario(String settings, String events) throws IOException {
     Path base = Path.of("../scenarios/steady.yaml").toAbsolutePath();
     var scenario =
         ScenarioLoader.loadScenario(
-            Files.writeString(directory.resolve("test.yaml"), SCENARIO.formatted(base, event)));
+            Files.writeString(
+                directory.resolve("test.yaml"), SCENARIO.formatted(base, settings, events)));
 
     return Simulation.run(World.createWorld(scenario, 1), Policy.SOWATCH, 0, 1, _ -> {})
         .measurements();
