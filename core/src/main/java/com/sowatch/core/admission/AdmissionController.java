@@ -32,6 +32,12 @@ public final class AdmissionController {
   /** A batch that takes this long to commit means a slow disk or a lost quorum. */
   private static final int MAX_COMMIT_DELAY_MS = 1_000;
 
+  /** A slow disk serves everyone for as long as its replies still reach clients in time. */
+  private static final int MAX_BACKLOG_MS = Timing.REPLY_TIMEOUT_MS - 1_000;
+
+  /** Clients repeat their exchanges over such a wait, in ways that look like loss. */
+  private static final int MIN_RETRIED_COMMIT_MS = 500;
+
   /** The threads that a commit wakes in sequence. */
   private static final int COMMIT_WAKE_UP_COUNT = 8;
 
@@ -58,7 +64,7 @@ public final class AdmissionController {
   private TrafficSample sample = new TrafficSample();
   private volatile Admission admission = Admission.OPEN;
 
-  /** Retries after a saturated processor, such as a cold one, are no sign of a packet limit. */
+  /** Retries after a saturated processor or a slow commit are no sign of a packet limit. */
   private long retriesExplainedUntilMs = Long.MIN_VALUE;
 
   // The first and the latest of a series of registrations that exceeded the allowance.
@@ -124,6 +130,18 @@ public final class AdmissionController {
   }
 
   /** Returns the commit delay from which a shard is {@link Standing#BACKLOGGED}. */
+  public int getMaxBacklogMs() {
+    return Math.max(MAX_BACKLOG_MS, maxCommitDelayMs);
+  }
+
+  /** Call in each cycle with the age of a shard's oldest uncommitted batch. */
+  public void recordCommitWait(long waitMs, long nowMs) {
+    if (waitMs >= MIN_RETRIED_COMMIT_MS) {
+      retriesExplainedUntilMs = nowMs + Timing.REPLY_TIMEOUT_MS;
+    }
+  }
+
+  /** Returns the commit delay from which another replica should lead. */
   public int getMaxCommitDelayMs() {
     return maxCommitDelayMs;
   }

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * sends their replies once they commit. Confined to its runtime's thread.
  */
 public final class ShardLeader {
-
   private static final int MAX_PENDING_BATCH_COUNT = 256;
   private static final int MAX_PENDING_BYTES = 24 << 20;
 
@@ -107,7 +106,7 @@ public final class ShardLeader {
   private boolean isBacklogged(long nowMs) {
     PendingBatch oldest = pendingBatches.peek();
     return oldest != null
-        && (nowMs - oldest.proposedMs() >= runtime.admission.getMaxCommitDelayMs()
+        && (nowMs - oldest.proposedMs() >= runtime.admission.getMaxBacklogMs()
             || pendingBatches.size() >= MAX_PENDING_BATCH_COUNT
             || pendingBytes >= MAX_PENDING_BYTES);
   }
@@ -213,6 +212,10 @@ public final class ShardLeader {
   void runCycle(Admission admission, long nowMs) {
     if (isEnded) {
       return;
+    }
+    PendingBatch oldest = pendingBatches.peek();
+    if (oldest != null) {
+      runtime.admission.recordCommitWait(nowMs - oldest.proposedMs(), nowMs);
     }
     if (nowMs >= drainEndMs) {
       drainListener = null;
