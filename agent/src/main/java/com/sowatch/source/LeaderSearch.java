@@ -38,6 +38,10 @@ final class LeaderSearch {
   private boolean isAskingAlternate;
   private boolean hasAskedAlternate;
   private boolean wasAnswerAmbiguous;
+
+  /** Whether a hint has replaced the presumed leader since a leader last answered. */
+  private boolean isLeaderHinted;
+
   private int alternateIndex;
   private int timeoutCount;
 
@@ -75,6 +79,10 @@ final class LeaderSearch {
   /** Returns whether the next target may hold the exchange until it has been elected. */
   boolean isElectionPossible() {
     return isAskingAlternate && lossyAnswerCount == 0;
+  }
+
+  boolean isAwaitingAlternate() {
+    return target.equals(silentAlternate);
   }
 
   /** Asks the leader next, and then each other replica. */
@@ -150,6 +158,7 @@ final class LeaderSearch {
     }
     alternateIndex = hint.equals(leader) ? alternateIndex : 0;
     isSweeping = false;
+    isLeaderHinted |= !hint.equals(leader);
     leader = hint;
     isAskingAlternate = false;
     return true;
@@ -164,15 +173,17 @@ final class LeaderSearch {
 
   /**
    * An acknowledgement does not name its sender, and may answer an earlier copy of the exchange. So
-   * a silent alternate is adopted only with a new term, or at the second such reply in a row, in
-   * case the presumed leader was a wrong guess.
+   * a silent leader is replaced only with further evidence, or at the second such reply in a row.
+   *
+   * @param isLeaderSuspect whether the term is new, or the leader has missed a whole exchange
    */
-  void onAcknowledged(boolean isNewTerm) {
-    boolean isAmbiguous = target.equals(silentAlternate);
-    Endpoint sender =
-        silentAlternate != null && (isNewTerm || (isAmbiguous && wasAnswerAmbiguous))
-            ? silentAlternate
-            : leader;
+  void onAcknowledged(boolean isLeaderSuspect) {
+    boolean isAmbiguous = isAwaitingAlternate();
+    Endpoint sender = leader;
+    if (!isLeaderHinted && (isLeaderSuspect || (isAmbiguous && wasAnswerAmbiguous))) {
+      sender =
+          silentAlternate != null ? silentAlternate : leader.equals(silentLeader) ? target : leader;
+    }
     boolean keepsLeader = sender.equals(leader);
     adoptLeader(sender);
     wasAnswerAmbiguous = isAmbiguous && keepsLeader;
@@ -180,7 +191,7 @@ final class LeaderSearch {
 
   /** For a reply whose term cannot be compared. An alternate that has sent a hint is no leader. */
   void onAnswered() {
-    adoptLeader(target.equals(silentAlternate) ? target : leader);
+    adoptLeader(isAwaitingAlternate() ? target : leader);
   }
 
   private void adoptLeader(Endpoint sender) {
@@ -194,6 +205,7 @@ final class LeaderSearch {
     isSweeping = false;
     hasAskedAlternate = false;
     wasAnswerAmbiguous = false;
+    isLeaderHinted = false;
     silentLeader = null;
     leader = sender;
     target = sender;

@@ -242,7 +242,10 @@ public final class TrackerLink {
     if (reply.acknowledgement() == null || !hasStamp()) {
       search.onAnswered();
     } else {
-      search.onAcknowledged(reply.acknowledgement().stamp().term() > stampTerm);
+      search.onAcknowledged(
+          reply.acknowledgement().stamp().term() > stampTerm
+              || (search.isAwaitingAlternate()
+                  && schedule.getUnansweredSinceMs() <= nowMs - Timing.REPLY_TIMEOUT_MS));
     }
     schedule.onAnswered(firstSentMs, reply.paceMs(), nowMs);
     if (isExchangeRequested) {

@@ -25,6 +25,20 @@ class LateReplyTest extends TrackerClientFixture {
     assertThat(findNextTargetIndex()).isOne();
   }
 
+  @Test
+  void successorReplacesALeaderThatHasMissedAWholeExchange() {
+    registerLink();
+    sent.clear();
+    while (!listTargetIndexes().contains(1)) {
+      runFor(10);
+    }
+    runFor(10);
+
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+
+    assertThat(findNextTargetIndex()).isOne();
+  }
+
   private void acknowledgeAfterRepetition() {
     request = REPAIR;
     sent.clear();
