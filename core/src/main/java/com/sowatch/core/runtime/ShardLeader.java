@@ -116,7 +116,7 @@ public final class ShardLeader {
     PendingBatch oldest = pendingBatches.peek();
     return oldest != null
         && nowMs - Math.max(oldest.proposedMs(), committedMs)
-            >= runtime.admission.getMaxCommitDelayMs();
+            >= runtime.admission.getMaxBacklogMs();
   }
 
   void countExchange(Sender sender, Exchange exchange) {

@@ -13,9 +13,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The production clients against one overloaded leader. */
@@ -110,13 +112,15 @@ class OverloadTest {
     assertThat(sumSeries(run, Metric.PEER_EXPIRIES, 10, 40)).isZero();
   }
 
-  @Test
-  void successorWithLateCommitsLeavesNoViewerWithoutASource() throws IOException {
-    Measurements run = runScenario("", LATE_SUCCESSOR_EVENTS);
+  @ParameterizedTest
+  @CsvSource({"1300ms, false", "2600ms, true"})
+  void successorWithLateCommitsLeavesNoViewerWithoutASource(String delay, boolean isRefused)
+      throws IOException {
+    Measurements run = runScenario("", LATE_SUCCESSOR_EVENTS.replace("1300ms", delay));
 
-    assertThat(run.findSeries(Measurements.REFUSAL_PREFIX))
-        .containsKey("OVERLOADED")
-        .doesNotContainKey("NO_SOURCE");
+    Map<String, long[]> refusals = run.findSeries(Measurements.REFUSAL_PREFIX);
+    assertThat(refusals.containsKey("OVERLOADED")).isEqualTo(isRefused);
+    assertThat(refusals).doesNotContainKey("NO_SOURCE");
     assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
     assertThat(sumSeries(run, Metric.LATE_PIECES, 10, 40))
         .isLessThanOrEqualTo(sumSeries(run, Metric.PIECES, 10, 40) / 10_000);
