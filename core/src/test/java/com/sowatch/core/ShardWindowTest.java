@@ -2,7 +2,6 @@ package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.core.member.Member;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.LeaseWindow;
@@ -98,18 +97,17 @@ class ShardWindowTest {
   }
 
   @Test
-  void standbyReplacesALeaseWhoseWindowIsLoggedAgain() {
+  void newLeaderChargesOnlyTheLatestWindowOfALease() {
     ScriptedClient peer = setSlotRate(fixture.addPeer(2, 2, 0, 400), 10_000);
     ScriptedClient viewer = addViewer(4_000, 0);
-    ShardStandby.startFollowing(fixture.table);
     viewer.requestList(Purpose.JOIN, 5);
     viewer.cadence = null;
     assertThat(getWindow(viewer.requestList(Purpose.REFRESH, 5))).isEqualTo(LeaseWindow.WHOLE);
 
-    Member source = ShardStandby.takeMembers(fixture.table).getOrAddMember(peer.peerId);
+    fixture.electLeader();
 
-    assertThat(source.account.leased).isEqualTo(SlotTime.of(1));
-    assertThat(source.account.leaseCount).isEqualTo(1);
+    assertThat(peer.sendHeartbeat().acknowledgement().getLeasedTime()).isEqualTo(SlotTime.of(1));
+    assertThat(fixture.shard.getStatistics().leaseCount()).isOne();
   }
 
   @Test

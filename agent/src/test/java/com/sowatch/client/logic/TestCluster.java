@@ -8,7 +8,6 @@ import com.sowatch.core.Authenticator;
 import com.sowatch.core.Sender;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardPolicy;
-import com.sowatch.core.ShardStandby;
 import com.sowatch.core.ShardStatistics;
 import com.sowatch.core.member.ClockReading;
 import com.sowatch.core.retention.WakeRequest;
@@ -103,13 +102,12 @@ final class TestCluster {
       electLeader(List.of());
     }
 
-    /** Starts a term from a standby, with a current clock reading of each recent leader. */
+    /** Starts a term with a current clock reading of each recent leader. */
     void electSuccessor() {
       electLeader(
           LongStream.rangeClosed(Math.max(1, term - 3), term)
               .mapToObj(ledTerm -> new ClockReading(ledTerm, nowMs, nowMs))
               .toList());
-      ShardStandby.startFollowing(table);
     }
 
     private void electLeader(List<ClockReading> readings) {

@@ -1,5 +1,9 @@
 package com.sowatch.core.member;
 
+import com.sowatch.core.lease.LeaseLedger;
+import com.sowatch.core.table.ShardTable;
+import java.util.ArrayList;
+import java.util.List;
 import java.nio.ByteBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -15,8 +19,14 @@ public final class LoggedMembers {
 
   long extraHistoryCount;
 
-  public LoggedMembers(int expectedCount) {
-    members = new Long2ObjectHashMap<>(2 * expectedCount, 0.65f);
+  final List<Member> loadOrder = new ArrayList<>();
+
+  public LoggedMembers(ShardTable table) {
+    members = new Long2ObjectHashMap<>(2 * table.getRecordCount(ShardTable.Kind.LEASE), 0.65f);
+    table.forEachRecord(ShardTable.Kind.SOURCE, this::putSource);
+    table.forEachRecord(ShardTable.Kind.SHARED_ENDPOINT, (_, value) -> putHistory(value));
+    table.forEachRecord(
+        ShardTable.Kind.LEASE, (id, value) -> LeaseLedger.loadLease(this, id, value));
   }
 
   public Member getOrAddMember(long peerId) {
@@ -24,6 +34,7 @@ public final class LoggedMembers {
     if (member == null) {
       member = new Member(peerId, Member.NEVER);
       members.put(peerId, member);
+      loadOrder.add(member);
     }
     return member;
   }

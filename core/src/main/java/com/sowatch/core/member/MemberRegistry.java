@@ -94,7 +94,7 @@ public final class MemberRegistry {
     expiries = new ExpiryWheel<>(nowMs);
     epoch = new RetentionEpoch(table, writer, nowMs);
     termStartMs = nowMs;
-    inheritedMembers = members.values().toArray();
+    inheritedMembers = loggedMembers.loadOrder.toArray();
     table.forEachRecord(
         ShardTable.Kind.SHARED_ENDPOINT,
         (peerId, value) -> {

@@ -1,41 +1,46 @@
 package com.sowatch.core.table;
 
+import com.sowatch.core.flat.HashIndex;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.agrona.collections.Long2LongHashMap;
+import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of one kind. Small values, which are nearly all, lie in consecutive cells of one
- * array, so the garbage collector has nothing to trace or copy, and a scan is sequential.
+ * The records of one kind. Small values, which are nearly all, lie in a {@link CellArray} for their
+ * length, so a record takes only its own bytes and a slot of the index, and a scan is sequential.
  */
 final class RecordStore {
-  /** A cell has the key, the value's length in one byte, and the value. */
-  private static final int CELL_BYTES = 64;
+  private static final int MAX_CELL_VALUE_BYTES = 511;
 
-  private static final int LENGTH_OFFSET = Long.BYTES;
-  private static final int VALUE_OFFSET = LENGTH_OFFSET + 1;
-  private static final int MAX_CELL_VALUE_BYTES = CELL_BYTES - VALUE_OFFSET;
-  private static final int ABSENT = -1;
+  /** A location is the value's length plus 1, and then its cell in this many bits. */
+  private static final int CELL_BITS = 26;
 
-  private final Long2LongHashMap cellOffsetsByKey = new Long2LongHashMap(ABSENT);
+  private final @Nullable CellArray[] cellsByLength = new CellArray[MAX_CELL_VALUE_BYTES + 1];
+  private final HashIndex index =
+      new HashIndex(0, location -> getCells(location).getKey(getCell(location)));
   private final Long2ObjectHashMap<byte[]> largeValuesByKey = new Long2ObjectHashMap<>();
-  private ByteBuffer cells = ByteBuffer.allocate(16 * CELL_BYTES);
   private int valueBytes;
 
-  /** Receives a record. {@code value} is valid only during the call. */
-  public interface RecordConsumer {
-    void accept(long key, ByteBuffer value);
-  }
-
   int getRecordCount() {
-    return cellOffsetsByKey.size() + largeValuesByKey.size();
+    return index.getSize() + largeValuesByKey.size();
   }
 
   /** Returns the sum of the values' lengths. */
   int getValueBytes() {
     return valueBytes;
+  }
+
+  /** Brings the key's slot of the index into the cache. */
+  long touchSlot(long key) {
+    return index.touchSlot(key);
+  }
+
+  /** Brings the key's cell into the cache. */
+  long touchCell(long key) {
+    long location = index.guessLocation(key);
+    return location == HashIndex.ABSENT ? 0 : getCells(location).getKey(getCell(location));
   }
 
   /** Stores the next {@code length} bytes of {@code input}. */
@@ -49,14 +54,13 @@ final class RecordStore {
       input.get(value);
       return;
     }
-    int offset = (int) cellOffsetsByKey.get(key);
-    if (offset == ABSENT) {
-      removeLargeValue(key);
-      offset = addCell(key);
+    long location = index.findLocation(key);
+    if (getLength(location) != length) {
+      removeValue(key);
+      location = addCell(key, length);
     }
-    valueBytes += length - cells.get(offset + LENGTH_OFFSET);
-    cells.put(offset + LENGTH_OFFSET, (byte) length);
-    input.get(cells.array(), offset + VALUE_OFFSET, length);
+    CellArray cells = getCells(location);
+    input.get(cells.getPage(getCell(location)), cells.getValueOffset(getCell(location)), length);
   }
 
   /** Overwrites the value from {@code offset} with {@code length} bytes, extending it if needed. */
@@ -71,56 +75,64 @@ final class RecordStore {
   }
 
   void removeValue(long key) {
-    int offset = (int) cellOffsetsByKey.remove(key);
-    if (offset == ABSENT) {
-      removeLargeValue(key);
+    long location = index.removeKey(key);
+    if (location == HashIndex.ABSENT) {
+      byte[] value = largeValuesByKey.remove(key);
+      valueBytes -= value == null ? 0 : value.length;
       return;
     }
-    valueBytes -= cells.get(offset + LENGTH_OFFSET);
-    int lastOffset = cellOffsetsByKey.size() * CELL_BYTES;
-    if (offset != lastOffset) {
-      System.arraycopy(cells.array(), lastOffset, cells.array(), offset, CELL_BYTES);
-      cellOffsetsByKey.put(cells.getLong(offset), offset);
+    valueBytes -= getLength(location);
+    CellArray cells = getCells(location);
+    int lastCell = cells.getSize() - 1;
+    if (getCell(location) != lastCell) {
+      index.putLocation(cells.getKey(lastCell), location);
     }
+    cells.removeCell(getCell(location));
   }
 
-  /** Returns a view of a value that is valid until the next change, or null. */
-  @Nullable ByteBuffer findValue(long key) {
-    int offset = (int) cellOffsetsByKey.get(key);
-    if (offset != ABSENT) {
-      return cells.slice(offset + VALUE_OFFSET, cells.get(offset + LENGTH_OFFSET));
-    }
-    byte[] value = largeValuesByKey.get(key);
-    return value == null ? null : ByteBuffer.wrap(value);
-  }
-
-  void forEachRecord(RecordConsumer consumer) {
-    ByteBuffer value = cells.duplicate();
-    for (int offset = 0; offset < cellOffsetsByKey.size() * CELL_BYTES; offset += CELL_BYTES) {
-      int start = offset + VALUE_OFFSET;
-      value.limit(start + cells.get(offset + LENGTH_OFFSET)).position(start);
-      consumer.accept(cells.getLong(offset), value);
+  void forEachRecord(ShardTable.RecordConsumer consumer) {
+    for (int length = 0; length < cellsByLength.length; length++) {
+      CellArray cells = cellsByLength[length];
+      if (cells != null) {
+        forEachCell(cells, length, consumer);
+      }
     }
     largeValuesByKey.forEachLong((key, bytes) -> consumer.accept(key, ByteBuffer.wrap(bytes)));
   }
 
-  private int addCell(long key) {
-    int offset = cellOffsetsByKey.size() * CELL_BYTES;
-    if (offset == cells.capacity()) {
-      cells = ByteBuffer.wrap(Arrays.copyOf(cells.array(), Math.multiplyExact(offset, 2)));
+  private static void forEachCell(CellArray cells, int length, ShardTable.RecordConsumer consumer) {
+    ByteBuffer value = ByteBuffer.allocate(0);
+    for (int cell = 0; cell < cells.getSize(); cell++) {
+      if (value.array() != cells.getPage(cell)) {
+        value = ByteBuffer.wrap(cells.getPage(cell));
+      }
+      int offset = cells.getValueOffset(cell);
+      consumer.accept(cells.getKey(cell), value.limit(offset + length).position(offset));
     }
-    cellOffsetsByKey.put(key, offset);
-    cells.putLong(offset, key).put(offset + LENGTH_OFFSET, (byte) 0);
-    return offset;
+  }
+
+  private long addCell(long key, int length) {
+    CellArray cells = cellsByLength[length];
+    if (cells == null) {
+      cells = new CellArray(length);
+      cellsByLength[length] = cells;
+    }
+    int cell = Objects.checkIndex(cells.addCell(key), 1 << CELL_BITS);
+    long location = (length + 1L) << CELL_BITS | cell;
+    index.putLocation(key, location);
+    valueBytes += length;
+    return location;
   }
 
   private byte[] copyCellValue(long key) {
-    int offset = (int) cellOffsetsByKey.get(key);
-    if (offset == ABSENT) {
+    long location = index.findLocation(key);
+    if (location == HashIndex.ABSENT) {
       throw new IllegalArgumentException("a patch names key " + key + ", which has no record");
     }
-    int start = offset + VALUE_OFFSET;
-    return Arrays.copyOfRange(cells.array(), start, start + cells.get(offset + LENGTH_OFFSET));
+    CellArray cells = getCells(location);
+    int offset = cells.getValueOffset(getCell(location));
+    return Arrays.copyOfRange(
+        cells.getPage(getCell(location)), offset, offset + getLength(location));
   }
 
   private void putLargeValue(long key, byte[] value) {
@@ -129,10 +141,16 @@ final class RecordStore {
     valueBytes += value.length;
   }
 
-  private void removeLargeValue(long key) {
-    byte[] value = largeValuesByKey.remove(key);
-    if (value != null) {
-      valueBytes -= value.length;
-    }
+  private CellArray getCells(long location) {
+    return Objects.requireNonNull(cellsByLength[getLength(location)]);
+  }
+
+  /** Returns -1 for {@link HashIndex#ABSENT}. */
+  private static int getLength(long location) {
+    return (int) (location >>> CELL_BITS) - 1;
+  }
+
+  private static int getCell(long location) {
+    return (int) location & ((1 << CELL_BITS) - 1);
   }
 }

@@ -1,18 +1,14 @@
 package com.sowatch.core.table;
 
-import com.sowatch.core.Batch;
-import com.sowatch.core.Shard;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of a shard: opaque records by kind and key. Applying a batch decides nothing
  * and maintains no index, so a follower pays one hash lookup for a record. A new leader builds its
- * {@link Shard} from the table. Not thread-safe.
+ * working state from the table. Not thread-safe.
  *
  * <p>A batch and a snapshot have one format: a version byte, then for each record its kind (1
  * byte), key (8) and length (4; -1 deletes it), and its value, all big-endian. In a batch, a kind
@@ -25,6 +21,8 @@ public final class ShardTable {
   static final int DELETED = -1;
   static final int PATCH_FLAG = 0x40;
   static final int PATCH_PART_HEADER_BYTES = 8;
+
+  private static final int PREFETCH_COUNT = 64;
 
   /** The kinds of record. */
   public enum Kind {
@@ -43,32 +41,23 @@ public final class ShardTable {
     }
   }
 
-  /** Follows the table's changes. A {@code value} is valid only during the call. */
-  public interface Listener {
-    void onRecordStored(Kind kind, long key, ByteBuffer value);
-
-    void onRecordDeleted(Kind kind, long key, ByteBuffer value);
+  /** Receives a record. {@code value} is valid only during the call. */
+  public interface RecordConsumer {
+    void accept(long key, ByteBuffer value);
   }
-
-  /** By code. */
-  private static final List<Kind> KINDS = List.of(Kind.values());
 
   private RecordStore[] storesByKind = createStores();
-  private @Nullable Listener listener;
 
-  /** Sets the only listener, and returns the previous one. {@link #restore} removes it. */
-  public @Nullable Listener replaceListener(@Nullable Listener newListener) {
-    Listener previous = listener;
-    listener = newListener;
-    return previous;
-  }
+  /** Stored so that the compiler keeps the reads of {@link #prefetchRecords}. */
+  @SuppressWarnings("unused")
+  private long checksum;
 
-  /** Applies the records of one {@link Batch}. */
+  /** Applies the records of one batch. */
   public void apply(byte[] records) {
     apply(ByteBuffer.wrap(records));
   }
 
-  /** Applies the records of one {@link Batch}, consuming {@code records}. */
+  /** Applies the records of one batch, consuming {@code records}. */
   public void apply(ByteBuffer records) {
     byte version = records.get();
     if (version != FORMAT_VERSION) {
@@ -76,30 +65,49 @@ public final class ShardTable {
           "shard record format version " + version + " is unknown; expected " + FORMAT_VERSION);
     }
     while (records.hasRemaining()) {
-      int kind = records.get();
-      RecordStore store = storesByKind[kind & ~PATCH_FLAG];
-      long key = records.getLong();
-      int length = records.getInt();
-      if (length == DELETED) {
-        ByteBuffer value = listener == null ? null : store.findValue(key);
-        if (listener != null && value != null) {
-          listener.onRecordDeleted(KINDS.get(kind), key, value);
-        }
-        store.removeValue(key);
-        continue;
-      }
-      if ((kind & PATCH_FLAG) == 0) {
-        store.putValue(key, records, length);
-      } else {
-        for (int end = records.position() + length; records.position() < end; ) {
-          store.patchValue(key, records.getInt(), records, records.getInt());
-        }
-      }
-      if (listener != null) {
-        listener.onRecordStored(
-            KINDS.get(kind & ~PATCH_FLAG), key, Objects.requireNonNull(store.findValue(key)));
+      for (int count = prefetchRecords(records); count > 0; count--) {
+        applyRecord(records);
       }
     }
+  }
+
+  /** Lets the cache misses of the next records overlap, and returns their number. */
+  private int prefetchRecords(ByteBuffer records) {
+    int count = 0;
+    long sum = 0;
+    for (int offset = records.position();
+        count < PREFETCH_COUNT && offset < records.limit();
+        offset += getRecordLength(records, offset)) {
+      sum += storesByKind[records.get(offset) & ~PATCH_FLAG].touchSlot(records.getLong(offset + 1));
+      count++;
+    }
+    for (int i = 0, offset = records.position(); i < count; i++) {
+      sum += storesByKind[records.get(offset) & ~PATCH_FLAG].touchCell(records.getLong(offset + 1));
+      offset += getRecordLength(records, offset);
+    }
+    checksum = sum;
+    return count;
+  }
+
+  private void applyRecord(ByteBuffer records) {
+    int kind = records.get();
+    RecordStore store = storesByKind[kind & ~PATCH_FLAG];
+    long key = records.getLong();
+    int length = records.getInt();
+    if (length == DELETED) {
+      store.removeValue(key);
+    } else if ((kind & PATCH_FLAG) == 0) {
+      store.putValue(key, records, length);
+    } else {
+      for (int end = records.position() + length; records.position() < end; ) {
+        store.patchValue(key, records.getInt(), records, records.getInt());
+      }
+    }
+  }
+
+  /** Includes the header. */
+  private static int getRecordLength(ByteBuffer records, int offset) {
+    return HEADER_BYTES + Math.max(0, records.getInt(offset + HEADER_BYTES - Integer.BYTES));
   }
 
   /**
@@ -113,8 +121,7 @@ public final class ShardTable {
     List<byte[]> parts = new ArrayList<>();
     ByteBuffer part = ByteBuffer.allocate(maxBytes).put(FORMAT_VERSION);
     for (int offset = 1; offset < records.length; ) {
-      int valueLength = ByteBuffer.wrap(records).getInt(offset + HEADER_BYTES - Integer.BYTES);
-      int length = HEADER_BYTES + Math.max(0, valueLength);
+      int length = getRecordLength(ByteBuffer.wrap(records), offset);
       if (length > part.remaining()) {
         parts.add(Arrays.copyOf(part.array(), part.position()));
         part.position(1);
@@ -142,7 +149,6 @@ public final class ShardTable {
 
   /** Replaces the table's content. */
   public void restore(byte[] snapshot) {
-    listener = null;
     storesByKind = createStores();
     apply(snapshot);
   }
@@ -155,7 +161,7 @@ public final class ShardTable {
     return storesByKind[kind.code].getRecordCount();
   }
 
-  public void forEachRecord(Kind kind, RecordStore.RecordConsumer consumer) {
+  public void forEachRecord(Kind kind, RecordConsumer consumer) {
     storesByKind[kind.code].forEachRecord(consumer);
   }
 

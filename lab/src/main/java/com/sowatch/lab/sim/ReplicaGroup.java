@@ -1,6 +1,5 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.core.ShardStandby;
 import com.sowatch.core.member.ClockReading;
 import com.sowatch.core.member.ClockReadings;
 import com.sowatch.core.runtime.LeaderHint;
@@ -24,9 +23,6 @@ final class ReplicaGroup {
 
   /** As in {@code replication}, a leader without a quorum lasts this many election timeouts. */
   private static final int STEP_DOWN_TIMEOUT_FACTOR = 6;
-
-  /** A standby changes no modelled time, so it would only slow down a larger run. */
-  private static final int MAX_STANDBY_RECORD_COUNT = 5_000;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -253,10 +249,6 @@ final class ReplicaGroup {
         new Leadership(
             shardId, ++term, winner.node, table, winner.readings.getReadings(), random.nextLong());
     winner.leadership = leader;
-    // Terms then start alternately from the table and from a standby, as on real trackers.
-    if (term % 2 == 0 && table.getRecordCount() <= MAX_STANDBY_RECORD_COUNT) {
-      ShardStandby.startFollowing(table);
-    }
     electionMs = NEVER;
   }
 

@@ -1,7 +1,6 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.core.ShardObserver;
-import com.sowatch.core.ShardStandby;
 import com.sowatch.core.member.ClockReadings;
 import com.sowatch.core.runtime.LeaderHint;
 import com.sowatch.core.runtime.ShardLeader;
@@ -31,9 +30,6 @@ import org.slf4j.LoggerFactory;
 final class ShardReplica implements StateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
 
-  /** A smaller standby lengthens a pause by less than a batch takes. */
-  private static final int MIN_COLLECTED_RECORD_COUNT = 100_000;
-
   final int shardId;
   final ClockReadings readings = new ClockReadings();
 
@@ -48,8 +44,6 @@ final class ShardReplica implements StateMachine {
   /** Incomplete while the group is starting, during which this node may already be elected. */
   private final CompletableFuture<Replica> replica = new CompletableFuture<>();
 
-  private boolean isStandby;
-  private boolean isLeading;
 
   ShardReplica(int shardId, int nodeId, ServingThread thread, ShardObserver observer) {
     this.shardId = shardId;
@@ -94,14 +88,12 @@ final class ShardReplica implements StateMachine {
   @Override
   public synchronized void restoreSnapshot(InputStream input) throws IOException {
     table.restore(input.readAllBytes());
-    setStandby(isStandby);
   }
 
   @Override
   public synchronized void onLeaderStart(long term) {
     long startMs = MonotonicClock.readMs();
     ledTerm = term;
-    isLeading = true;
     WarmUpPhase.PROCESS.endPhase();
     ShardLeader leader =
         thread.runtime.createLeader(
@@ -125,23 +117,7 @@ final class ShardReplica implements StateMachine {
   @Override
   public synchronized void onLeaderStop() {
     LOGGER.info("No longer leading shard {}", shardId);
-    isLeading = false;
     thread.stopLeadership(shardId);
-  }
-
-  @Override
-  public synchronized void setStandby(boolean newIsStandby) {
-    boolean wasStandby = isStandby;
-    isStandby = newIsStandby;
-    if (isStandby && !isLeading) {
-      ShardStandby.startFollowing(table);
-      if (!wasStandby && table.getRecordCount() >= MIN_COLLECTED_RECORD_COUNT) {
-        // A follower rarely collects, so the pause that promotes the standby would hit its lists.
-        Thread.ofPlatform().name("standby-promotion").daemon().start(System::gc);
-      }
-    } else {
-      ShardStandby.stopFollowing(table);
-    }
   }
 
   @Override

@@ -1,0 +1,67 @@
+package com.sowatch.core.table;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Records whose values have one length, without gaps. A cell has the key and then the value. */
+final class CellArray {
+  private static final int PAGE_BITS = 6;
+  private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
+  private static final byte[] NO_PAGE = {};
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  private final int cellBytes;
+  private byte[][] pages = {};
+  private int pageCount;
+  private int size;
+
+  CellArray(int valueLength) {
+    cellBytes = Long.BYTES + valueLength;
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  byte[] getPage(int cell) {
+    return pages[cell >>> PAGE_BITS];
+  }
+
+  /** Returns where the cell's value starts in its {@link #getPage page}. */
+  int getValueOffset(int cell) {
+    return getOffset(cell) + Long.BYTES;
+  }
+
+  long getKey(int cell) {
+    return (long) LONGS.get(getPage(cell), getOffset(cell));
+  }
+
+  /** Returns the new last cell, whose value is undefined. */
+  int addCell(long key) {
+    if (size == pageCount << PAGE_BITS) {
+      if (pageCount == pages.length) {
+        pages = Arrays.copyOf(pages, 2 * pageCount + 1);
+      }
+      pages[pageCount++] = new byte[cellBytes << PAGE_BITS];
+    }
+    LONGS.set(getPage(size), getOffset(size), key);
+    return size++;
+  }
+
+  /** Moves the last cell to {@code cell}. */
+  void removeCell(int cell) {
+    size--;
+    System.arraycopy(getPage(size), getOffset(size), getPage(cell), getOffset(cell), cellBytes);
+    // One spare page keeps a size that hovers at a boundary from allocating.
+    if (size <= (pageCount - 2) << PAGE_BITS) {
+      pages[--pageCount] = NO_PAGE;
+    }
+  }
+
+  private int getOffset(int cell) {
+    return (cell & PAGE_MASK) * cellBytes;
+  }
+}
