@@ -49,7 +49,7 @@ public record ShardCapacity(long heapBytes) {
     return heapBytes / 32 / HISTORY_ENTRY_BYTES;
   }
 
-  public long getMaxCensusBytes() {
+  public long getMaxCopyCountBytes() {
     return heapBytes / 8;
   }
 }

@@ -2,7 +2,7 @@ package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.core.member.HeartbeatScheduler;
+import com.sowatch.core.assignment.HeartbeatScheduler;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Timing;
 import org.junit.jupiter.api.Test;

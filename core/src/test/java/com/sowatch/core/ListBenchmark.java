@@ -3,6 +3,7 @@ package com.sowatch.core;
 import com.sowatch.alto.Address;
 import com.sowatch.alto.SyntheticNetwork;
 import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.shard.Shard;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Demand;

@@ -2,7 +2,8 @@ package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.core.lease.LeaseLedger;
+import com.sowatch.core.assignment.LeaseLedger;
+import com.sowatch.core.shard.ShardParts;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
@@ -175,7 +176,7 @@ class ShardCapacityTest {
       viewer.sendHeartbeat();
     }
     fixture.findSourceId(0, 5);
-    LeaseLedger ledger = fixture.shard.limiter.ledger();
+    LeaseLedger ledger = ShardParts.getLedger(fixture.shard);
     assertThat(ledger.getScheduledCount()).isEqualTo(16_001);
 
     fixture.advanceTime(100);
@@ -197,15 +198,16 @@ class ShardCapacityTest {
       viewer.sendHeartbeat();
       fixture.advanceTime(300);
     }
-    long entryCount = fixture.shard.limiter.members().getExtraHistoryCount();
+    long entryCount = ShardParts.getTables(fixture.shard).histories.getArchivedCount();
     assertThat(entryCount).isEqualTo(capacity.getMaxExtraHistoryCount());
     assertThat(fixture.loggedBytes).isLessThan(1_500 * 600);
 
     fixture.electLeader();
-    assertThat(fixture.shard.limiter.members().getExtraHistoryCount()).isEqualTo(entryCount);
+    assertThat(ShardParts.getTables(fixture.shard).histories.getArchivedCount())
+        .isEqualTo(entryCount);
     fixture.sources.clear();
     fixture.advanceTime(400_000);
-    assertThat(fixture.shard.limiter.members().getExtraHistoryCount()).isZero();
+    assertThat(ShardParts.getTables(fixture.shard).histories.getArchivedCount()).isZero();
   }
 
   @Test

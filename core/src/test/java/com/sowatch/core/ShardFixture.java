@@ -3,6 +3,7 @@ package com.sowatch.core;
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.shard.Shard;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;

@@ -2,7 +2,7 @@ package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.core.member.HeartbeatScheduler;
+import com.sowatch.core.assignment.HeartbeatScheduler;
 import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Cadence;

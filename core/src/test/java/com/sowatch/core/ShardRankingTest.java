@@ -2,8 +2,8 @@ package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.core.member.LeaseHistory;
 import com.sowatch.core.ranking.Explanation;
+import com.sowatch.core.reputation.LeaseHistories;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Holding;
@@ -197,7 +197,7 @@ class ShardRankingTest {
   @Test
   void twoAccusersBanAPeerLongAfterTheirLeasesAndManyOthersHaveEnded() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
-    List<ScriptedClient> viewers = endLeases(LeaseHistory.MAX_VIEWER_COUNT + 1);
+    List<ScriptedClient> viewers = endLeases(LeaseHistories.MAX_VIEWER_COUNT + 1);
     fixture.advanceTime(600_000);
     fixture.electLeader();
     for (int index : List.of(0, 0)) {
@@ -235,7 +235,7 @@ class ShardRankingTest {
   void fourAccusersBanAPeerEvenIfTheirLeasesAreForgotten() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
     endLeases(8_192); // These fill the archive.
-    List<ScriptedClient> viewers = endLeases(2 * LeaseHistory.MAX_VIEWER_COUNT);
+    List<ScriptedClient> viewers = endLeases(2 * LeaseHistories.MAX_VIEWER_COUNT);
     for (int i = 0; i < 3; i++) {
       viewers.get(i).reportFailure(peerId, FailureKind.CORRUPT, 99);
       viewers.get(i).reportFailure(peerId, FailureKind.CORRUPT, 99);
@@ -267,7 +267,7 @@ class ShardRankingTest {
           }
         });
 
-    assertThat(lengths).containsExactly((1 + LeaseHistory.MAX_VIEWER_COUNT) * Integer.BYTES);
+    assertThat(lengths).containsExactly((1 + LeaseHistories.MAX_VIEWER_COUNT) * Integer.BYTES);
   }
 
   private List<ScriptedClient> endLeases(int viewerCount) {

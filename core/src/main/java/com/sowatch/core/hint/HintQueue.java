@@ -1,7 +1,12 @@
 package com.sowatch.core.hint;
 
+import static com.sowatch.core.flat.Rows.NEVER;
+
 import com.sowatch.core.Batch;
-import com.sowatch.core.member.Member;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.flat.TimeColumn;
+import com.sowatch.core.member.MemberLayout;
+import com.sowatch.core.member.Sessions;
 import com.sowatch.protocol.Hint;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,14 +25,21 @@ public final class HintQueue {
   /** A hint that would advance the exchange by less is not worth its datagram. */
   private static final int MIN_ADVANCE_MS = 2_000;
 
+  /** When the member's next exchange is due; never if it is to get no hint. */
+  private static final TimeColumn DUE_MS = MemberLayout.HINT_QUEUE.addTime();
+
   private final int shardId;
+  private final Rows rows;
+  private final Sessions sessions;
   private final List<Batch.AddressedNotice> hints = new ArrayList<>();
   private double tokenCount = 1;
   private long refilledMs;
   private boolean isSuspended;
 
-  public HintQueue(int shardId, long nowMs) {
+  public HintQueue(int shardId, Rows rows, Sessions sessions, long nowMs) {
     this.shardId = shardId;
+    this.rows = rows;
+    this.sessions = sessions;
     refilledMs = nowMs;
   }
 
@@ -49,23 +61,28 @@ public final class HintQueue {
     return tokenCount >= 1 && !isSuspended;
   }
 
-  /** Allows one hint to {@code member} before {@code dueMs}, which may be {@link Member#NEVER}. */
-  public static void allowHint(Member member, long dueMs) {
-    member.hint.dueMs = dueMs;
+  /** Allows one hint to {@code member} before {@code dueMs}, which may be {@link Rows#NEVER}. */
+  public void allowHint(int member, long dueMs) {
+    rows.set(member, DUE_MS, dueMs);
+  }
+
+  public long getDueMs(int member) {
+    return rows.get(member, DUE_MS);
   }
 
   /** Returns whether a hint would advance the member's next exchange. */
-  public static boolean isHintUseful(Member member, long nowMs) {
-    return nowMs + MIN_ADVANCE_MS < member.hint.dueMs;
+  public boolean isHintUseful(int member, long nowMs) {
+    return nowMs + MIN_ADVANCE_MS < getDueMs(member);
   }
 
   /** Asks {@code member} for an exchange, if that is useful and the budget allows it. */
-  public void addHint(Member member, long nowMs) {
+  public void addHint(int member, long nowMs) {
     if (hasBudget() && isHintUseful(member, nowMs)) {
       tokenCount--;
-      member.hint.dueMs = Member.NEVER;
-      var hint = new Hint(shardId, member.session.incarnation, member.session.lastSequence);
-      hints.add(new Batch.AddressedNotice(member.getSender(), hint));
+      allowHint(member, NEVER);
+      var hint =
+          new Hint(shardId, sessions.getIncarnation(member), sessions.getLastSequence(member));
+      hints.add(new Batch.AddressedNotice(sessions.getSender(member), hint));
     }
   }
 

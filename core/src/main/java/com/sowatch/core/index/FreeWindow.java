@@ -3,7 +3,6 @@ package com.sowatch.core.index;
 import static com.sowatch.protocol.LeaseWindow.CELLS_PER_FRAME;
 import static com.sowatch.protocol.LeaseWindow.CELL_MS;
 
-import com.sowatch.core.member.Member;
 import com.sowatch.protocol.Cadence;
 
 /**
@@ -11,18 +10,22 @@ import com.sowatch.protocol.Cadence;
  * that its uplink sends in that time, and the cells. 0 is no window.
  */
 final class FreeWindow {
+  static final int BIT_COUNT = 23;
+
   private static final int CELL_BITS = 7;
   private static final int CELL_MASK = (1 << CELL_BITS) - 1;
-  private static final int MAX_KIBIBYTES = Integer.MAX_VALUE >> CELL_BITS;
+
+  /** Stands for any larger size too. */
+  private static final int MAX_KIBIBYTES = (1 << (BIT_COUNT - CELL_BITS)) - 1;
 
   private FreeWindow() {}
 
-  static int measureWindow(Member peer) {
+  static int measureWindow(long freeCells, int slotKilobitsPerSecond) {
     int cellCount = 0;
-    for (long runs = peer.findFreeCells(); runs != 0 && cellCount < CELLS_PER_FRAME; cellCount++) {
+    for (long runs = freeCells; runs != 0 && cellCount < CELLS_PER_FRAME; cellCount++) {
       runs &= Long.rotateRight(runs, 1);
     }
-    long bits = (long) cellCount * CELL_MS * peer.supply.slotKilobitsPerSecond;
+    long bits = (long) cellCount * CELL_MS * slotKilobitsPerSecond;
     int kibibytes = (int) Math.min(MAX_KIBIBYTES, Math.ceilDiv(bits, 8 * 1_024));
     return kibibytes << CELL_BITS | cellCount;
   }
@@ -36,10 +39,11 @@ final class FreeWindow {
   static boolean mayFitPiece(int window, Cadence cadence) {
     long windowMs = (long) (window & CELL_MASK) * CELL_MS;
     long transferMs = windowMs - cadence.setupMs() - cadence.guardMs();
-    long windowBytes = 1_024L * (window >> CELL_BITS);
+    int kibibytes = window >> CELL_BITS;
     // A transfer's time is rounded down to milliseconds.
-    return windowBytes > 0
+    return kibibytes > 0
         && transferMs >= cadence.downlinkMs()
-        && windowBytes * (transferMs + 1) >= cadence.pieceBytes() * windowMs;
+        && (kibibytes == MAX_KIBIBYTES
+            || 1_024L * kibibytes * (transferMs + 1) >= cadence.pieceBytes() * windowMs);
   }
 }

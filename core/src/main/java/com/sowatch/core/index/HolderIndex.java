@@ -1,17 +1,22 @@
 package com.sowatch.core.index;
 
-import com.sowatch.core.MemberPrefetcher;
-import com.sowatch.core.member.Member;
+import static com.sowatch.core.flat.Rows.NONE;
+
+import com.sowatch.core.flat.IntColumn;
+import com.sowatch.core.flat.ListColumn;
+import com.sowatch.core.flat.RowLayout;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.member.PieceRanges;
 import com.sowatch.core.routing.LocalityKey;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Demand;
-import java.util.Arrays;
-import java.util.Objects;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import com.sowatch.protocol.Limits;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /**
- * The piece ranges of one title at a set of peers, in a binary trie on {@link LocalityKey}.
+ * A forest of binary tries on {@link LocalityKey}. Each has the piece ranges of one title at a set
+ * of peers, and is named by its root.
  *
  * <p>A search descends toward the viewer's key first, so it meets the viewer's group, then its
  * metro, then its ISP, then the rest. It stops after a bounded number of ranges, so its cost does
@@ -19,45 +24,19 @@ import org.jspecify.annotations.Nullable;
  * searches: for a piece that only busy peers have reached, and for one that all have evicted.
  *
  * <p>Position is deliberately no part of the key. Every holder's range advances with every
- * heartbeat, and here that is two stores into a leaf.
+ * heartbeat, and here that is one store into a leaf.
  */
 public final class HolderIndex {
-  private static final int MAX_LEAF_SIZE = 64;
-
-  /** A search that has found a candidate stops after this many ranges. */
-  private static final int SCAN_TARGET = 64;
-
-  private static final int SCAN_LIMIT = 2_048;
-
-  private static final int START = 0;
-  private static final int END = 1;
-  private static final int LOCATION = 2;
-  private static final int WINDOW = 3;
-  private static final int STRIDE = 4;
-
-  /** One range of one holder. */
-  public static final class Entry {
-    public final Member holder;
-    private long key;
-    private Node leaf;
-    private int index;
-
-    private Entry(Member holder, Node leaf) {
-      this.holder = holder;
-      this.leaf = leaf;
-    }
-  }
-
   /**
    * Receives the ranges that cover a search's pieces: in each leaf, those that score below the
-   * limit, lowest first. It must not modify the index.
+   * limit, lowest first. It must not use the index.
    */
   public interface Visitor {
     /** Returns whether the search has an acceptable candidate so far. */
-    boolean visitRange(Entry entry, float score);
+    boolean visitRange(int holder, float score);
 
-    /** Returns a score of at least 0. See {@link Locator#getGroup} for {@code location}. */
-    default float scoreRange(Entry entry, int location, int endPiece) {
+    /** Returns a score of at least 0 for a range of a holder in {@code group}. */
+    default float scoreRange(int group, int endPiece) {
       return 0;
     }
 
@@ -67,108 +46,150 @@ public final class HolderIndex {
     }
   }
 
-  private static final class Node {
-    final @Nullable Node parent;
-    final int depth;
+  private static final int MAX_LEAF_SIZE = 64;
 
-    // Both null in a leaf. An array would add a cache miss to each level of a search.
-    @Nullable Node left;
-    @Nullable Node right;
+  /** A search that has found a candidate stops after this many ranges. */
+  private static final int SCAN_TARGET = 64;
 
-    // Bounds, never too tight. Updates widen them and searches tighten them.
-    int minStart = Integer.MAX_VALUE;
-    int maxEnd;
-    int maxWindow;
+  private static final int SCAN_LIMIT = 2_048;
 
-    // A leaf's ranges are packed, so that a scan touches no holder until it has a candidate.
-    int size;
-    int[] ranges = new int[2 * STRIDE];
-    Entry[] entries = new Entry[2];
+  private static final RowLayout LAYOUT = new RowLayout();
+  private static final RowLayout.Segment NODE = LAYOUT.addSegment(12);
 
-    Node(@Nullable Node parent) {
-      this.parent = parent;
-      depth = parent == null ? 0 : parent.depth + 1;
-    }
+  // Bounds, never too tight. Updates widen them and searches tighten them.
+  private static final IntColumn MIN_START = NODE.addInt(21);
+  private static final IntColumn MAX_END = NODE.addInt(21);
+  private static final IntColumn MAX_WINDOW = NODE.addInt(FreeWindow.BIT_COUNT);
 
-    boolean isLeaf() {
-      return left == null;
-    }
+  private static final IntColumn DEPTH = NODE.addInt(6);
+  private static final IntColumn LEFT = NODE.addInt(32);
+  private static final IntColumn RIGHT = NODE.addInt(32);
+  private static final IntColumn PARENT = NODE.addInt(32);
 
-    /** Returns the child that {@code key} belongs to; {@code ~key} selects the other one. */
-    Node selectChild(long key) {
-      boolean isRight = (key >>> (LocalityKey.BIT_COUNT - 1 - depth) & 1) == 1;
-      return Objects.requireNonNull(isRight ? right : left);
-    }
-  }
+  /** A leaf's {@link LeafEntries#packSpan spans}, which are all that a scan reads. */
+  private static final ListColumn SPANS = NODE.addList(24);
 
-  private Node root = new Node(null);
+  /** The {@link LeafEntries#packOwner owner} of each span. */
+  private static final ListColumn OWNERS = NODE.addList(24);
+
+  /** Every span has a group of this locations version, or of a later one. */
+  private static final IntColumn VERSION = NODE.addInt(Locator.VERSION_BITS);
+
+  private static final IntColumn ROOT_TAG = NODE.addInt(32);
+
+  private final Rows nodes = new Rows(LAYOUT, 0);
+  private final Rows memberRows;
+  private final ListColumn positions;
+  private final Locator locator;
+
+  // The search in progress.
+  private long[] candidates = new long[MAX_LEAF_SIZE];
   private int scannedCount;
   private boolean hasCandidate;
 
-  /** Adds a range at the holder's current location and key. */
-  Entry addRange(Member holder, int start, int end) {
-    Entry entry = new Entry(holder, root);
-    entry.key = holder.location.localityKey;
-    insertEntry(root, entry, start, end, Locator.packLocation(holder));
-    return entry;
+  /**
+   * Creates an empty forest.
+   *
+   * @param positions gets the leaf and slot of each of a holder's ranges; 0 if it is not indexed
+   */
+  public HolderIndex(Rows memberRows, ListColumn positions, Locator locator) {
+    this.memberRows = memberRows;
+    this.positions = positions;
+    this.locator = locator;
   }
 
-  static void updateRange(@Nullable Entry entry, int start, int end) {
-    if (entry == null) {
-      return;
-    }
-    entry.leaf.ranges[entry.index * STRIDE + START] = start;
-    entry.leaf.ranges[entry.index * STRIDE + END] = end;
-    for (Node node = entry.leaf;
-        node != null && (start < node.minStart || end > node.maxEnd);
-        node = node.parent) {
-      node.minStart = Math.min(node.minStart, start);
-      node.maxEnd = Math.max(node.maxEnd, end);
+  /** Returns the root of a new trie. {@code tag} is only for {@link #getTag}. */
+  public int addTrie(int tag) {
+    int root = addNode(NONE);
+    nodes.set(root, ROOT_TAG, tag);
+    return root;
+  }
+
+  public int getTag(int root) {
+    return nodes.get(root, ROOT_TAG);
+  }
+
+  /** The trie must be empty. */
+  public void removeTrie(int root) {
+    nodes.removeRow(root);
+  }
+
+  public boolean isEmpty(int root) {
+    return isLeaf(root) && getSize(root) == 0;
+  }
+
+  public int countRanges(int node) {
+    return isLeaf(node)
+        ? getSize(node)
+        : countRanges(nodes.get(node, LEFT)) + countRanges(nodes.get(node, RIGHT));
+  }
+
+  /** Call before {@link #addRange}, for a holder that is not in this forest. */
+  public void addHolder(int holder, int rangeCount) {
+    memberRows.resizeList(holder, positions, rangeCount);
+  }
+
+  /** Returns the count of the latest {@link #addHolder}, or 0. */
+  public int getRangeCount(int holder) {
+    return memberRows.getLength(holder, positions);
+  }
+
+  /** Adds one of the holder's {@link PieceRanges} at its current location. */
+  public void addRange(int root, int holder, int rangeIndex, long range, int window) {
+    long span = LeafEntries.packSpan(PieceRanges.getStart(range), PieceRanges.getEnd(range), 0);
+    insertEntry(root, span, LeafEntries.packOwner(holder, rangeIndex, window));
+  }
+
+  void updateRange(int holder, int rangeIndex, int start, int end) {
+    long position = memberRows.get(holder, positions, rangeIndex);
+    int leaf = getLeaf(position);
+    if (leaf != NONE) {
+      int group = LeafEntries.getGroup(nodes.get(leaf, SPANS, getSlot(position)));
+      nodes.set(leaf, SPANS, getSlot(position), LeafEntries.packSpan(start, end, group));
+      widenBounds(leaf, start, end);
     }
   }
 
-  /** Sets the {@link FreeWindow} by which {@link #findWindow} selects the entry. */
-  static void updateWindow(@Nullable Entry entry, int window) {
-    if (entry == null) {
-      return;
-    }
-    entry.leaf.ranges[entry.index * STRIDE + WINDOW] = window;
-    for (Node node = entry.leaf;
-        node != null && FreeWindow.mergeWindows(node.maxWindow, window) != node.maxWindow;
-        node = node.parent) {
-      node.maxWindow = FreeWindow.mergeWindows(node.maxWindow, window);
+  /** Sets the {@link FreeWindow} by which {@link #findWindow} selects the holder. */
+  void updateWindow(int holder, int window) {
+    for (int i = 0; i < getRangeCount(holder); i++) {
+      long position = memberRows.get(holder, positions, i);
+      int leaf = getLeaf(position);
+      if (leaf != NONE) {
+        nodes.set(leaf, OWNERS, getSlot(position), LeafEntries.packOwner(holder, i, window));
+        widenWindow(leaf, window);
+      }
     }
   }
 
-  /** For {@link MemberPrefetcher}: reads the entry, its leaf or its range, by {@code depth}. */
-  public static int readEntry(@Nullable Entry entry, int depth) {
-    if (entry == null) {
-      return 0;
+  /** Passes the root of each trie that this leaves empty to {@code emptyTrieListener}. */
+  public void removeHolder(int holder, IntConsumer emptyTrieListener) {
+    for (int i = 0; i < getRangeCount(holder); i++) {
+      long position = memberRows.get(holder, positions, i);
+      if (getLeaf(position) != NONE) {
+        int leaf = removeEntry(getLeaf(position), getSlot(position));
+        if (getSize(leaf) == 0 && nodes.get(leaf, PARENT) == NONE) {
+          emptyTrieListener.accept(leaf);
+        }
+      }
     }
-    return switch (depth) {
-      case 0 -> entry.index;
-      case 1 -> entry.leaf.maxEnd;
-      default -> entry.leaf.ranges[entry.index * STRIDE];
-    };
+    memberRows.resizeList(holder, positions, 0);
   }
 
-  static void removeRange(@Nullable Entry entry) {
-    if (entry == null) {
-      return;
-    }
-    Node leaf = entry.leaf;
-    int last = --leaf.size;
-    leaf.entries[entry.index] = leaf.entries[last];
-    leaf.entries[entry.index].index = entry.index;
-    System.arraycopy(leaf.ranges, last * STRIDE, leaf.ranges, entry.index * STRIDE, STRIDE);
-    Arrays.fill(leaf.entries, last, last + 1, null);
-    if (leaf.size < MAX_LEAF_SIZE / 4) {
-      mergeLeaves(leaf.parent);
-    }
+  /** Brings the holder's positions into the cache. */
+  long touchPositions(int holder) {
+    return memberRows.touchList(holder, positions);
+  }
+
+  /** Brings the span of the holder's last range into the cache. */
+  long touchSpan(int holder) {
+    int count = getRangeCount(holder);
+    long position = count == 0 ? 0 : memberRows.get(holder, positions, count - 1);
+    return position == 0 ? 0 : nodes.get(getLeaf(position), SPANS, getSlot(position));
   }
 
   /** Visits the ranges nearest to {@code key} that cover {@code firstPiece} to {@code endPiece}. */
-  public void search(long key, int firstPiece, int endPiece, Visitor visitor) {
+  public void search(int root, long key, int firstPiece, int endPiece, Visitor visitor) {
     scannedCount = 0;
     hasCandidate = false;
     searchNode(root, key, firstPiece, endPiece, visitor);
@@ -178,108 +199,116 @@ public final class HolderIndex {
    * Returns the suitable holder nearest to {@code key} that has the pieces of {@code demand}, and a
    * free window for a piece of {@code cadence}. Holders without one do not count toward the limit.
    */
-  public @Nullable Member findWindow(
-      long key, Demand demand, Cadence cadence, Predicate<Member> isSuitable) {
+  public int findWindow(
+      int root, long key, Demand demand, Cadence cadence, IntPredicate isSuitable) {
     scannedCount = 0;
-    return findWindow(root, key, demand, cadence, isSuitable);
+    return findWindowBelow(root, key, demand, cadence, isSuitable);
   }
 
-  private @Nullable Member findWindow(
-      Node node, long key, Demand demand, Cadence cadence, Predicate<Member> isSuitable) {
-    if (!FreeWindow.mayFitPiece(node.maxWindow, cadence)
-        || node.minStart > demand.firstPiece()
-        || node.maxEnd < demand.getEndPiece()
-        || scannedCount >= SCAN_LIMIT) {
-      return null;
+  private int findWindowBelow(
+      int node, long key, Demand demand, Cadence cadence, IntPredicate isSuitable) {
+    if (!FreeWindow.mayFitPiece(nodes.get(node, MAX_WINDOW), cadence)
+        || !isWorthSearching(node, demand.firstPiece(), demand.getEndPiece())) {
+      return NONE;
     }
-    if (node.isLeaf()) {
+    if (isLeaf(node)) {
       return findWindowInLeaf(node, demand, cadence, isSuitable);
     }
-    Node near = node.selectChild(key);
-    Node far = node.selectChild(~key);
-    Member holder = findWindow(near, key, demand, cadence, isSuitable);
-    holder = holder == null ? findWindow(far, key, demand, cadence, isSuitable) : holder;
-    node.maxWindow = FreeWindow.mergeWindows(near.maxWindow, far.maxWindow);
+    int near = selectChild(node, key);
+    int far = selectChild(node, ~key);
+    int holder = findWindowBelow(near, key, demand, cadence, isSuitable);
+    holder = holder == NONE ? findWindowBelow(far, key, demand, cadence, isSuitable) : holder;
+    int window = FreeWindow.mergeWindows(nodes.get(near, MAX_WINDOW), nodes.get(far, MAX_WINDOW));
+    nodes.set(node, MAX_WINDOW, window);
     return holder;
   }
 
-  private @Nullable Member findWindowInLeaf(
-      Node leaf, Demand demand, Cadence cadence, Predicate<Member> isSuitable) {
+  private int findWindowInLeaf(int leaf, Demand demand, Cadence cadence, IntPredicate isSuitable) {
     scannedCount++;
     int maxWindow = 0;
-    for (int i = 0; i < leaf.size; i++) {
-      int window = leaf.ranges[i * STRIDE + WINDOW];
-      maxWindow = FreeWindow.mergeWindows(maxWindow, window);
-      if (FreeWindow.mayFitPiece(window, cadence)
-          && leaf.ranges[i * STRIDE + START] <= demand.firstPiece()
-          && leaf.ranges[i * STRIDE + END] >= demand.getEndPiece()) {
+    for (int slot = 0; slot < getSize(leaf); slot++) {
+      long owner = nodes.get(leaf, OWNERS, slot);
+      long span = nodes.get(leaf, SPANS, slot);
+      maxWindow = FreeWindow.mergeWindows(maxWindow, LeafEntries.getWindow(owner));
+      if (FreeWindow.mayFitPiece(LeafEntries.getWindow(owner), cadence)
+          && LeafEntries.getStart(span) <= demand.firstPiece()
+          && LeafEntries.getEnd(span) >= demand.getEndPiece()) {
         scannedCount++;
-        if (isSuitable.test(leaf.entries[i].holder)) {
-          return leaf.entries[i].holder;
+        if (isSuitable.test(LeafEntries.getHolder(owner))) {
+          return LeafEntries.getHolder(owner);
         }
       }
     }
-    leaf.maxWindow = maxWindow;
-    return null;
+    nodes.set(leaf, MAX_WINDOW, maxWindow);
+    return NONE;
   }
 
-  boolean isEmpty() {
-    return root.isLeaf() && root.size == 0;
+  private boolean isWorthSearching(int node, int firstPiece, int endPiece) {
+    return nodes.get(node, MIN_START) <= firstPiece
+        && nodes.get(node, MAX_END) >= endPiece
+        && scannedCount < SCAN_LIMIT;
   }
 
-  public int countRanges() {
-    return countRanges(root);
-  }
-
-  private static int countRanges(@Nullable Node node) {
-    return node == null ? 0 : node.size + countRanges(node.left) + countRanges(node.right);
-  }
-
-  private void searchNode(Node node, long key, int firstPiece, int endPiece, Visitor visitor) {
-    if (node.minStart > firstPiece || node.maxEnd < endPiece || scannedCount >= SCAN_LIMIT) {
+  private void searchNode(int node, long key, int firstPiece, int endPiece, Visitor visitor) {
+    if (!isWorthSearching(node, firstPiece, endPiece)) {
       return;
     }
-    if (node.isLeaf()) {
-      searchLeaf(node, key, firstPiece, endPiece, visitor);
+    if (isLeaf(node)) {
+      visitCandidates(node, scoreLeaf(node, key, firstPiece, endPiece, visitor), visitor);
       return;
     }
-    Node near = node.selectChild(key);
+    int near = selectChild(node, key);
     searchNode(near, key, firstPiece, endPiece, visitor);
     if (hasCandidate && scannedCount >= SCAN_TARGET) {
       return; // Tightening the bounds would cost a cache miss on each level.
     }
-    Node far = node.selectChild(~key);
+    int far = selectChild(node, ~key);
     searchNode(far, key, firstPiece, endPiece, visitor);
-    node.minStart = Math.min(near.minStart, far.minStart);
-    node.maxEnd = Math.max(near.maxEnd, far.maxEnd);
+    nodes.set(node, MIN_START, Math.min(nodes.get(near, MIN_START), nodes.get(far, MIN_START)));
+    nodes.set(node, MAX_END, Math.max(nodes.get(near, MAX_END), nodes.get(far, MAX_END)));
   }
 
-  /** Scores every range first, so that those cache misses overlap and few holders are read. */
-  private void searchLeaf(Node leaf, long key, int firstPiece, int endPiece, Visitor visitor) {
-    int minStart = Integer.MAX_VALUE;
+  /**
+   * Scores every covering range before any holder is read, so that those cache misses overlap.
+   * Returns the number of {@link #candidates}, each of which has the score's bits, which order like
+   * non-negative floats, and then the rotated slot.
+   */
+  private int scoreLeaf(int leaf, long key, int firstPiece, int endPiece, Visitor visitor) {
+    if (nodes.get(leaf, VERSION) != locator.getLocationsVersion()) {
+      relocateEntries(leaf);
+    }
+    int size = getSize(leaf);
+    if (size > candidates.length) {
+      candidates = new long[size];
+    }
+    long[] spans = nodes.getArray(leaf, SPANS);
+    int offset = nodes.getOffset(leaf, SPANS);
+    // Ties start at a slot that depends on the viewer, and not at the first to register.
+    int rotation = size == 0 ? 0 : (int) (key & Integer.MAX_VALUE) % size;
+    int minStart = Limits.MAX_PIECE_COUNT;
     int maxEnd = 0;
-    int[] ranges = leaf.ranges;
-    // Ties start at an index that depends on the viewer, and not at the first to register.
-    int rotation = leaf.size == 0 ? 0 : (int) (key & Integer.MAX_VALUE) % leaf.size;
-    // The score's bits, which order like non-negative floats, and then the rotated index.
-    long[] candidates = new long[leaf.size];
     int count = 0;
-    for (int i = 0; i < leaf.size; i++) {
-      int start = ranges[i * STRIDE + START];
-      int end = ranges[i * STRIDE + END];
+    for (int slot = 0; slot < size; slot++) {
+      long span = spans[offset + slot];
+      int start = LeafEntries.getStart(span);
+      int end = LeafEntries.getEnd(span);
       minStart = Math.min(minStart, start);
       maxEnd = Math.max(maxEnd, end);
       if (start <= firstPiece && end >= endPiece) {
-        float score = visitor.scoreRange(leaf.entries[i], ranges[i * STRIDE + LOCATION], end);
+        float score = visitor.scoreRange(LeafEntries.getGroup(span), end);
         candidates[count++] =
             (long) Float.floatToRawIntBits(score) << Integer.SIZE
-                | (i < rotation ? i + leaf.size : i);
+                | (slot < rotation ? slot + size : slot);
       }
     }
-    leaf.minStart = minStart;
-    leaf.maxEnd = maxEnd;
-    scannedCount += leaf.size;
-    for (; count > 0; count--) {
+    nodes.set(leaf, MIN_START, minStart);
+    nodes.set(leaf, MAX_END, maxEnd);
+    scannedCount += size;
+    return count;
+  }
+
+  private void visitCandidates(int leaf, int candidateCount, Visitor visitor) {
+    for (int count = candidateCount; count > 0; count--) {
       long candidate = removeMinimum(candidates, count);
       float score = Float.intBitsToFloat((int) (candidate >>> Integer.SIZE));
       float limit = visitor.getScoreLimit();
@@ -287,7 +316,8 @@ public final class HolderIndex {
         hasCandidate |= limit < Float.POSITIVE_INFINITY;
         return;
       }
-      hasCandidate = visitor.visitRange(leaf.entries[(int) candidate % leaf.size], score);
+      long owner = nodes.get(leaf, OWNERS, (int) candidate % getSize(leaf));
+      hasCandidate = visitor.visitRange(LeafEntries.getHolder(owner), score);
     }
   }
 
@@ -302,63 +332,139 @@ public final class HolderIndex {
     return minimum;
   }
 
-  private static void insertEntry(Node subtree, Entry entry, int start, int end, int location) {
-    Node node = subtree;
-    while (true) {
-      if (node.size >= MAX_LEAF_SIZE && node.depth < LocalityKey.BIT_COUNT) {
-        splitLeaf(node);
-      }
-      if (node.isLeaf()) {
-        break;
-      }
-      node = node.selectChild(entry.key);
+  /** The holders keep their leaf until their next heartbeat, but are scored by their new groups. */
+  private void relocateEntries(int leaf) {
+    for (int slot = 0; slot < getSize(leaf); slot++) {
+      int group = locator.locateMember(LeafEntries.getHolder(nodes.get(leaf, OWNERS, slot)));
+      nodes.set(leaf, SPANS, slot, LeafEntries.replaceGroup(nodes.get(leaf, SPANS, slot), group));
     }
-    if (node.size == node.entries.length) {
-      node.entries = Arrays.copyOf(node.entries, Math.max(2, 2 * node.size));
-      node.ranges = Arrays.copyOf(node.ranges, node.entries.length * STRIDE);
-    }
-    entry.leaf = node;
-    entry.index = node.size++;
-    node.entries[entry.index] = entry;
-    node.ranges[entry.index * STRIDE + LOCATION] = location;
-    updateRange(entry, start, end);
-    updateWindow(entry, entry.holder.index.freeWindow);
+    nodes.set(leaf, VERSION, locator.getLocationsVersion());
   }
 
-  private static void splitLeaf(Node node) {
-    Entry[] entries = node.entries;
-    int[] ranges = node.ranges;
-    int size = node.size;
-    node.left = new Node(node);
-    node.right = new Node(node);
-    node.entries = new Entry[0];
-    node.ranges = new int[0];
-    node.size = 0;
-    moveEntries(entries, ranges, size, node);
+  private void insertEntry(int subtree, long span, long owner) {
+    int holder = LeafEntries.getHolder(owner);
+    long key = locator.findLocalityKey(holder);
+    int node = subtree;
+    while (!isLeaf(node) || trySplitLeaf(node)) {
+      node = selectChild(node, key);
+    }
+    int slot = getSize(node);
+    if (slot == 0) {
+      nodes.set(node, VERSION, locator.getLocationsVersion());
+    }
+    resizeLeaf(node, slot + 1);
+    storeEntry(node, slot, LeafEntries.replaceGroup(span, locator.locateMember(holder)), owner);
+    widenBounds(node, LeafEntries.getStart(span), LeafEntries.getEnd(span));
+    widenWindow(node, LeafEntries.getWindow(owner));
   }
 
-  private static void mergeLeaves(@Nullable Node parent) {
-    for (Node node = parent; node != null; node = node.parent) {
-      Node left = Objects.requireNonNull(node.left);
-      Node right = Objects.requireNonNull(node.right);
-      if (!left.isLeaf() || !right.isLeaf() || left.size + right.size >= MAX_LEAF_SIZE / 2) {
+  /** Returns the leaf that has the remaining entries. */
+  private int removeEntry(int leaf, int slot) {
+    int last = getSize(leaf) - 1;
+    if (slot != last) {
+      storeEntry(leaf, slot, nodes.get(leaf, SPANS, last), nodes.get(leaf, OWNERS, last));
+    }
+    resizeLeaf(leaf, last);
+    int node = leaf;
+    for (int parent = nodes.get(leaf, PARENT);
+        last < MAX_LEAF_SIZE / 4 && parent != NONE && tryMergeChildren(parent);
+        parent = nodes.get(parent, PARENT)) {
+      node = parent;
+    }
+    return node;
+  }
+
+  private void storeEntry(int leaf, int slot, long span, long owner) {
+    nodes.set(leaf, SPANS, slot, span);
+    nodes.set(leaf, OWNERS, slot, owner);
+    long position = (long) leaf << Integer.SIZE | slot;
+    memberRows.set(
+        LeafEntries.getHolder(owner), positions, LeafEntries.getRangeIndex(owner), position);
+  }
+
+  private boolean trySplitLeaf(int leaf) {
+    if (getSize(leaf) < MAX_LEAF_SIZE || nodes.get(leaf, DEPTH) == LocalityKey.BIT_COUNT) {
+      return false;
+    }
+    nodes.set(leaf, LEFT, addNode(leaf));
+    nodes.set(leaf, RIGHT, addNode(leaf));
+    copyEntries(leaf, leaf);
+    resizeLeaf(leaf, 0);
+    return true;
+  }
+
+  private boolean tryMergeChildren(int node) {
+    int left = nodes.get(node, LEFT);
+    int right = nodes.get(node, RIGHT);
+    if (!isLeaf(left) || !isLeaf(right) || getSize(left) + getSize(right) >= MAX_LEAF_SIZE / 2) {
+      return false;
+    }
+    nodes.set(node, LEFT, NONE);
+    nodes.set(node, RIGHT, NONE);
+    copyEntries(left, node);
+    copyEntries(right, node);
+    nodes.removeRow(left);
+    nodes.removeRow(right);
+    return true;
+  }
+
+  private void copyEntries(int source, int subtree) {
+    for (int slot = 0; slot < getSize(source); slot++) {
+      insertEntry(subtree, nodes.get(source, SPANS, slot), nodes.get(source, OWNERS, slot));
+    }
+  }
+
+  private void widenBounds(int leaf, int start, int end) {
+    for (int node = leaf;
+        node != NONE && (start < nodes.get(node, MIN_START) || end > nodes.get(node, MAX_END));
+        node = nodes.get(node, PARENT)) {
+      nodes.set(node, MIN_START, Math.min(nodes.get(node, MIN_START), start));
+      nodes.set(node, MAX_END, Math.max(nodes.get(node, MAX_END), end));
+    }
+  }
+
+  private void widenWindow(int leaf, int window) {
+    for (int node = leaf; node != NONE; node = nodes.get(node, PARENT)) {
+      int merged = FreeWindow.mergeWindows(nodes.get(node, MAX_WINDOW), window);
+      if (merged == nodes.get(node, MAX_WINDOW)) {
         return;
       }
-      node.left = null;
-      node.right = null;
-      moveEntries(left.entries, left.ranges, left.size, node);
-      moveEntries(right.entries, right.ranges, right.size, node);
+      nodes.set(node, MAX_WINDOW, merged);
     }
   }
 
-  private static void moveEntries(Entry[] entries, int[] ranges, int size, Node target) {
-    for (int i = 0; i < size; i++) {
-      insertEntry(
-          target,
-          entries[i],
-          ranges[i * STRIDE + START],
-          ranges[i * STRIDE + END],
-          ranges[i * STRIDE + LOCATION]);
-    }
+  private int addNode(int parent) {
+    int node = nodes.addRow();
+    nodes.set(node, PARENT, parent);
+    nodes.set(node, DEPTH, parent == NONE ? 0 : nodes.get(parent, DEPTH) + 1);
+    nodes.set(node, MIN_START, Limits.MAX_PIECE_COUNT);
+    return node;
+  }
+
+  private void resizeLeaf(int leaf, int size) {
+    nodes.resizeList(leaf, SPANS, size);
+    nodes.resizeList(leaf, OWNERS, size);
+  }
+
+  /** Returns the child that {@code key} belongs to; {@code ~key} selects the other one. */
+  private int selectChild(int node, long key) {
+    boolean isRight = (key >>> (LocalityKey.BIT_COUNT - 1 - nodes.get(node, DEPTH)) & 1) == 1;
+    return isRight ? nodes.get(node, RIGHT) : nodes.get(node, LEFT);
+  }
+
+  private boolean isLeaf(int node) {
+    return nodes.get(node, LEFT) == NONE;
+  }
+
+  private int getSize(int leaf) {
+    return nodes.getLength(leaf, SPANS);
+  }
+
+  private static int getLeaf(long position) {
+    return (int) (position >>> Integer.SIZE);
+  }
+
+  private static int getSlot(long position) {
+    return (int) position;
   }
 }

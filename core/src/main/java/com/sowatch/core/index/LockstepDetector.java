@@ -1,6 +1,7 @@
 package com.sowatch.core.index;
 
-import com.sowatch.core.member.Member;
+import static com.sowatch.core.flat.Rows.NEVER;
+
 import java.util.Arrays;
 
 /** Picks viewers to fetch ahead, since those in lockstep cannot serve each other until some do. */
@@ -26,7 +27,7 @@ final class LockstepDetector {
   private int lockstepCount;
 
   LockstepDetector() {
-    Arrays.fill(timesMs, Member.NEVER);
+    Arrays.fill(timesMs, NEVER);
   }
 
   boolean trySendAhead(int piece, int slotCount, long nowMs) {

@@ -1,45 +1,61 @@
 package com.sowatch.core.index;
 
-import com.sowatch.core.member.Member;
+import com.sowatch.core.flat.ListColumn;
+import com.sowatch.core.member.MemberLayout;
+import com.sowatch.core.member.PieceRanges;
+import com.sowatch.core.state.MemberTables;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Reachability;
 
 /** The open peers that offer to relay and have a free slot, whatever they hold, by locality. */
 public final class RelayIndex {
-  // Each relay has the range of piece 0.
-  private final HolderIndex ipv4Relays = new HolderIndex();
-  private final HolderIndex ipv6Relays = new HolderIndex();
+  private static final ListColumn POSITIONS = MemberLayout.RELAY_INDEX.addList(1);
+
+  /** Each relay has the range of piece 0. */
+  private static final long RANGE = PieceRanges.packRange(0, 0, 1);
+
+  private final MemberTables tables;
+  private final HolderIndex holders;
+  private final int ipv4Root;
+  private final int ipv6Root;
+
+  RelayIndex(MemberTables tables, Locator locator) {
+    this.tables = tables;
+    holders = new HolderIndex(tables.rows, POSITIONS, locator);
+    ipv4Root = holders.addTrie(0);
+    ipv6Root = holders.addTrie(0);
+  }
 
   /** Visits the relays nearest to {@code localityKey}. */
   public void search(AddressFamily family, long localityKey, HolderIndex.Visitor visitor) {
-    getIndex(family).search(localityKey, 0, 1, visitor);
+    holders.search(getRoot(family), localityKey, 0, 1, visitor);
   }
 
   public boolean isEmpty(AddressFamily family) {
-    return getIndex(family).isEmpty();
+    return holders.isEmpty(getRoot(family));
   }
 
-  /** {@code isFree} is whether the peer is located, can be listed and has a free slot. */
-  void updatePeer(Member peer, boolean isFree, long nowMs) {
+  public void removePeer(int peer) {
+    if (tables.rows.getLength(peer, POSITIONS) > 0) {
+      holders.removeHolder(peer, _ -> {});
+    }
+  }
+
+  /** {@code isFree} is whether the peer can be listed and has a free slot. */
+  void updatePeer(int peer, boolean isFree, long nowMs) {
     if (!isFree
-        || peer.relay.slotCount == 0
-        || peer.path.reachability != Reachability.OPEN
-        || peer.supply.slotKilobitsPerSecond == 0
-        || peer.relay.isSuspended(nowMs)) {
+        || tables.relays.getSlotCount(peer) == 0
+        || tables.paths.getReachability(peer) != Reachability.OPEN
+        || tables.supplies.getSlotKilobitsPerSecond(peer) == 0
+        || tables.relays.isSuspended(peer, nowMs)) {
       removePeer(peer);
-    } else if (peer.index.relayEntry == null) {
-      peer.index.relayEntry = getIndex(peer.family).addRange(peer, 0, 1);
+    } else if (holders.getRangeCount(peer) == 0) {
+      holders.addHolder(peer, 1);
+      holders.addRange(getRoot(tables.members.getFamily(peer)), peer, 0, RANGE, 0);
     }
   }
 
-  public static void removePeer(Member peer) {
-    if (peer.index.relayEntry != null) {
-      HolderIndex.removeRange(peer.index.relayEntry);
-      peer.index.relayEntry = null;
-    }
-  }
-
-  private HolderIndex getIndex(AddressFamily family) {
-    return family == AddressFamily.IPV4 ? ipv4Relays : ipv6Relays;
+  private int getRoot(AddressFamily family) {
+    return family == AddressFamily.IPV4 ? ipv4Root : ipv6Root;
   }
 }

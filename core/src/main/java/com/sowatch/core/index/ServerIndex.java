@@ -1,13 +1,20 @@
 package com.sowatch.core.index;
 
-import com.sowatch.core.member.Member;
+import com.sowatch.core.flat.IntColumn;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.member.Holdings;
+import com.sowatch.core.member.MemberLayout;
+import com.sowatch.core.member.TitleSet;
 import com.sowatch.core.reputation.Reputation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The shard's servers, by site. A site is the servers of one group. */
@@ -15,17 +22,67 @@ public final class ServerIndex {
   /** The servers of one group. They share a cost, and they tend to fail together. */
   public static final class Site {
     public final int group;
-    public final List<Member> servers = new ArrayList<>();
+    public final int index;
     public final Reputation reputation = new Reputation();
-
-    private final int index;
+    private final IntArrayList servers = new IntArrayList();
 
     private Site(int group, int index) {
       this.group = group;
       this.index = index;
     }
+
+    public int getServerCount() {
+      return servers.size();
+    }
+
+    public int getServer(int serverIndex) {
+      return servers.getInt(serverIndex);
+    }
+
+    public IntStream streamServers() {
+      return IntStream.range(0, servers.size()).map(servers::getInt);
+    }
   }
 
+  /** The sites that may hold one title, which its swarm caches. */
+  public static final class TitleSites {
+    static final TitleSites UNKNOWN = new TitleSites(0, new Site[0]);
+
+    private final int version;
+    private final Site[] sites;
+
+    /** So that a scan skips a distant site without reading it. */
+    private final int[] groups;
+
+    private TitleSites(int version, Site[] sites) {
+      this.version = version;
+      this.sites = sites;
+      groups = new int[sites.length];
+      Arrays.setAll(groups, index -> sites[index].group);
+    }
+
+    public int getCount() {
+      return groups.length;
+    }
+
+    public Site getSite(int index) {
+      return sites[index];
+    }
+
+    public int getGroup(int index) {
+      return groups[index];
+    }
+
+    public Stream<Site> streamSites() {
+      return Arrays.stream(sites);
+    }
+  }
+
+  private static final int NO_SITE = -1;
+  private static final IntColumn SITE_INDEX = MemberLayout.SERVER_INDEX.addInt(17, NO_SITE);
+
+  private final Rows rows;
+  private final Holdings holdings;
   private final Locator locator;
   private final Map<Integer, Site> sitesByGroup = new TreeMap<>();
 
@@ -36,23 +93,40 @@ public final class ServerIndex {
   private int version = 1;
   private int serverCount;
 
-  public ServerIndex(Locator locator) {
+  public ServerIndex(Rows rows, Holdings holdings, Locator locator) {
+    this.rows = rows;
+    this.holdings = holdings;
     this.locator = locator;
   }
 
-  public void addServer(Member server) {
-    server.index.site = sitesByGroup.computeIfAbsent(locator.locateMember(server), this::addSite);
-    server.index.site.servers.add(server);
-    serverCount++;
-    addTitles(server);
+  /** Returns null unless the member is a server that has offered slots in this term. */
+  public @Nullable Site findSite(int member) {
+    int index = getSiteIndex(member);
+    return index == NO_SITE ? null : sites.get(index);
   }
 
-  public void removeServer(Member server) {
-    Site site = server.index.site;
+  /** Returns a negative number if {@link #findSite} would return null. */
+  public int getSiteIndex(int member) {
+    return rows.get(member, SITE_INDEX);
+  }
+
+  /** Does nothing if the server has a site. */
+  public void addServer(int server) {
+    if (getSiteIndex(server) == NO_SITE) {
+      Site site = sitesByGroup.computeIfAbsent(locator.locateMember(server), this::addSite);
+      rows.set(server, SITE_INDEX, site.index);
+      site.servers.addInt(server);
+      serverCount++;
+      addTitles(server);
+    }
+  }
+
+  public void removeServer(int server) {
+    Site site = findSite(server);
     if (site != null) {
-      site.servers.remove(server);
+      site.servers.removeInt(server);
       serverCount--;
-      server.index.site = null;
+      rows.set(server, SITE_INDEX, NO_SITE);
       if (site.servers.isEmpty()) {
         removeSite(site);
       }
@@ -60,19 +134,19 @@ public final class ServerIndex {
   }
 
   /** Adds the server's titles to its site, if it has one. */
-  public void addTitles(Member server) {
-    if (server.index.site != null
-        && server.record.titles != null
-        && titles.addTitles(server.index.site.index, server.record.titles.toBitmap())) {
+  public void addTitles(int server) {
+    TitleSet serverTitles = holdings.findTitles(server);
+    if (getSiteIndex(server) != NO_SITE
+        && serverTitles != null
+        && titles.addTitles(getSiteIndex(server), serverTitles.toBitmap())) {
       version++;
     }
   }
 
   public void relocateServers() {
-    List<Member> servers = streamServers().toList();
-    List.copyOf(sitesByGroup.values()).forEach(this::removeSite);
-    serverCount = 0;
-    servers.forEach(this::addServer);
+    int[] servers = streamServers().toArray();
+    Arrays.stream(servers).forEach(this::removeServer);
+    Arrays.stream(servers).forEach(this::addServer);
   }
 
   public int getServerCount() {
@@ -80,23 +154,18 @@ public final class ServerIndex {
   }
 
   /** Returns the servers that have offered slots in this term, live or not. */
-  public Stream<Member> streamServers() {
-    return sitesByGroup.values().stream().flatMap(site -> site.servers.stream());
+  public IntStream streamServers() {
+    return sitesByGroup.values().stream().flatMapToInt(Site::streamServers);
   }
 
-  /** Returns the sites that may hold the swarm's title. */
-  public Site[] findSites(Swarm swarm) {
-    if (swarm.sitesVersion != version) {
-      swarm.sitesVersion = version;
+  public TitleSites findSites(Swarm swarm) {
+    if (swarm.getSites().version != version) {
       int[] indexes = titles.findSiteIndexes(swarm.titleId);
-      swarm.sites = new Site[indexes.length];
-      swarm.siteGroups = new int[indexes.length];
-      for (int i = 0; i < indexes.length; i++) {
-        swarm.sites[i] = Objects.requireNonNull(sites.get(indexes[i]));
-        swarm.siteGroups[i] = swarm.sites[i].group;
-      }
+      Site[] titleSites = new Site[indexes.length];
+      Arrays.setAll(titleSites, i -> Objects.requireNonNull(sites.get(indexes[i])));
+      swarm.setSites(new TitleSites(version, titleSites));
     }
-    return swarm.sites;
+    return swarm.getSites();
   }
 
   private Site addSite(int group) {

@@ -1,7 +1,9 @@
 package com.sowatch.core.index;
 
-import com.sowatch.core.member.HeartbeatScheduler;
-import com.sowatch.core.member.Member;
+import static com.sowatch.core.flat.Rows.NEVER;
+
+import com.sowatch.core.member.PieceRanges;
+import com.sowatch.protocol.Timing;
 import java.util.Arrays;
 
 /**
@@ -20,20 +22,20 @@ final class Shortages {
   private static final int CAPACITY = 8;
 
   /** Until the viewer has had its next exchange. */
-  private static final int DURATION_MS = HeartbeatScheduler.MAX_INTERVAL_MS + 1_000;
+  private static final int DURATION_MS = Timing.REFRESH_MS + 2_000;
 
   private final long[] viewerIds = new long[CAPACITY];
   private final int[] pieces = new int[CAPACITY];
-  private final String[] ispNames = new String[CAPACITY];
+  private final int[] ispIds = new int[CAPACITY];
   private final int[] distantWeights = new int[CAPACITY];
   private final long[] expiriesMs = new long[CAPACITY];
   private int nextIndex;
 
   Shortages() {
-    Arrays.fill(expiriesMs, Member.NEVER);
+    Arrays.fill(expiriesMs, NEVER);
   }
 
-  void recordShortage(long viewerId, String ispName, int piece, boolean hasNoPeer, long nowMs) {
+  void recordShortage(long viewerId, int ispId, int piece, boolean hasNoPeer, long nowMs) {
     int index = 0;
     while (index < CAPACITY && viewerIds[index] != viewerId) {
       index++;
@@ -44,30 +46,28 @@ final class Shortages {
     }
     viewerIds[index] = viewerId;
     pieces[index] = piece;
-    ispNames[index] = ispName;
+    ispIds[index] = ispId;
     distantWeights[index] = hasNoPeer ? SERVER_WEIGHT : IDLE_WEIGHT;
     expiriesMs[index] = nowMs + DURATION_MS;
   }
 
-  boolean containsServerShortage(int startPiece, int endPiece, long nowMs) {
+  boolean containsServerShortage(long range, long nowMs) {
     for (int i = 0; i < CAPACITY; i++) {
       if (nowMs < expiriesMs[i]
           && distantWeights[i] == SERVER_WEIGHT
-          && pieces[i] >= startPiece
-          && pieces[i] < endPiece) {
+          && PieceRanges.containsPiece(range, pieces[i])) {
         return true;
       }
     }
     return false;
   }
 
-  /** Returns what one more slot of a holder of the range, in {@code ispName}, would gain. */
-  int findWeight(String ispName, int startPiece, int endPiece, long nowMs) {
+  /** Returns what one more slot of a holder of the range, in an ISP, would gain. */
+  int findWeight(int ispId, long range, long nowMs) {
     int weight = IDLE_WEIGHT;
     for (int i = 0; i < CAPACITY; i++) {
-      if (nowMs < expiriesMs[i] && pieces[i] >= startPiece && pieces[i] < endPiece) {
-        weight =
-            Math.max(weight, ispName.equals(ispNames[i]) ? SAME_ISP_WEIGHT : distantWeights[i]);
+      if (nowMs < expiriesMs[i] && PieceRanges.containsPiece(range, pieces[i])) {
+        weight = Math.max(weight, ispId == ispIds[i] ? SAME_ISP_WEIGHT : distantWeights[i]);
       }
     }
     return weight;

@@ -1,8 +1,12 @@
 package com.sowatch.core.index;
 
+import static com.sowatch.core.flat.Rows.NEVER;
+import static com.sowatch.core.flat.Rows.NONE;
+
+import com.sowatch.core.flat.Rows;
 import com.sowatch.core.hint.UpgradeCandidates;
-import com.sowatch.core.member.HeartbeatScheduler;
-import com.sowatch.core.member.Member;
+import com.sowatch.core.member.Members;
+import com.sowatch.core.member.Playbacks;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Reachability;
 import java.util.Arrays;
@@ -16,45 +20,148 @@ public final class Swarm {
   /** Keys are sampled only in swarms that exceed this many exchanges between load reports. */
   private static final int SAMPLE_THRESHOLD = 32;
 
-  /** A playing viewer sends about one exchange in this time, unless it idles. */
-  private static final int EXCHANGE_PERIOD_MS = 4_000;
-
   final int titleId;
 
-  // A cache for ServerIndex.
-  int sitesVersion;
-  ServerIndex.Site[] sites = {};
-
-  /** The group of each of {@code sites}, so that a scan skips a distant site without reading it. */
-  public int[] siteGroups = {};
-
-  // Since the last load report.
-  int exchangeCount;
-
-  /** The viewing time that those exchanges stand for. */
-  long viewingMs;
-
-  public int joinCount;
-  long lastDemandMs = Member.NEVER;
-
-  /** Free and claimable holders of each address family and class; null until first used. */
-  private final @Nullable HolderIndex[] holders = new HolderIndex[12];
-
-  private long @Nullable [] sampleKeys;
-  @Nullable Shortages shortages;
-  public @Nullable RelayCandidates relayCandidates;
-  public @Nullable UpgradeCandidates upgradeCandidates;
+  /** The tries of free and claimable holders, for each address family and class. */
+  private final int[] roots = new int[12];
 
   private final LockstepDetector lockstep = new LockstepDetector();
+  private ServerIndex.TitleSites sites = ServerIndex.TitleSites.UNKNOWN;
+  private @Nullable Shortages shortages;
+  private @Nullable RecipientCandidates recipientCandidates;
+  private @Nullable UpgradeCandidates upgradeCandidates;
+  private long lastDemandMs = NEVER;
+
+  // Since the last load report.
+  private int exchangeCount;
+  private long viewingMs;
+  private int joinCount;
+  private long @Nullable [] sampleKeys;
 
   public Swarm(int titleId) {
     this.titleId = titleId;
   }
 
-  /** Returns null if there has been no such holder. Unclassified ones count as open. */
-  public @Nullable HolderIndex findHolders(
-      AddressFamily family, Reachability reachability, boolean isClaimable) {
-    return holders[computeIndex(family, reachability, isClaimable)];
+  /**
+   * Returns the root of such holders' trie, or {@link Rows#NONE} if there has been none.
+   * Unclassified ones count as open.
+   */
+  public int findHolders(AddressFamily family, Reachability reachability, boolean isClaimable) {
+    return roots[computeIndex(family, reachability, isClaimable)];
+  }
+
+  public @Nullable RecipientCandidates findRecipientCandidates() {
+    return recipientCandidates;
+  }
+
+  public @Nullable UpgradeCandidates findUpgradeCandidates() {
+    return upgradeCandidates;
+  }
+
+  public UpgradeCandidates getOrAddUpgradeCandidates(Rows memberRows) {
+    if (upgradeCandidates == null) {
+      upgradeCandidates = new UpgradeCandidates(memberRows);
+    }
+    return upgradeCandidates;
+  }
+
+  /** {@code exchangeViewingMs} is the viewing time that the exchange stands for. */
+  public void recordExchange(long localityKey, boolean isJoin, long exchangeViewingMs, long nowMs) {
+    viewingMs += exchangeViewingMs;
+    lastDemandMs = nowMs;
+    joinCount += isJoin ? 1 : 0;
+    int sampleIndex = exchangeCount++ - SAMPLE_THRESHOLD;
+    if (sampleIndex >= 0 && sampleIndex < SAMPLE_SIZE) {
+      if (sampleKeys == null) {
+        sampleKeys = new long[SAMPLE_SIZE];
+      }
+      sampleKeys[sampleIndex] = localityKey;
+    }
+  }
+
+  /**
+   * Returns whether a viewer with {@code slotCount} slots, for which no peer has {@code piece},
+   * should fetch ahead from its server. Call before {@link #recordShortage}.
+   */
+  public boolean trySendAhead(int piece, int slotCount, long nowMs) {
+    return lockstep.trySendAhead(piece, slotCount, nowMs);
+  }
+
+  /** Notes that no peer, or no near one, could serve {@code piece} to a viewer in an ISP. */
+  public void recordShortage(long viewerId, int ispId, int piece, boolean hasNoPeer, long nowMs) {
+    if (shortages == null) {
+      shortages = new Shortages();
+    }
+    shortages.recordShortage(viewerId, ispId, piece, hasNoPeer, nowMs);
+    if (hasNoPeer) {
+      lockstep.recordShortage(piece, nowMs);
+    }
+  }
+
+  public void addRecipientCandidate(Members members, Playbacks playbacks, int viewer, int ispId) {
+    if (recipientCandidates == null) {
+      recipientCandidates = new RecipientCandidates(members, playbacks);
+    }
+    recipientCandidates.addViewer(viewer, ispId);
+  }
+
+  @Nullable Shortages findShortages() {
+    return shortages;
+  }
+
+  ServerIndex.TitleSites getSites() {
+    return sites;
+  }
+
+  void setSites(ServerIndex.TitleSites newSites) {
+    sites = newSites;
+  }
+
+  int getOrAddHolders(
+      HolderIndex holders, AddressFamily family, Reachability reachability, boolean isClaimable) {
+    int index = computeIndex(family, reachability, isClaimable);
+    if (roots[index] == NONE) {
+      roots[index] = holders.addTrie(titleId);
+    }
+    return roots[index];
+  }
+
+  /** Removes the swarm's tries if it has no holder, and has had no demand since {@code timeMs}. */
+  boolean tryRetire(HolderIndex holders, long timeMs) {
+    if (lastDemandMs >= timeMs) {
+      return false;
+    }
+    for (int root : roots) {
+      if (root != NONE && !holders.isEmpty(root)) {
+        return false;
+      }
+    }
+    Arrays.stream(roots).filter(root -> root != NONE).forEach(holders::removeTrie);
+    Arrays.fill(roots, NONE);
+    return true;
+  }
+
+  int getExchangeCount() {
+    return exchangeCount;
+  }
+
+  long getViewingMs() {
+    return viewingMs;
+  }
+
+  int getJoinCount() {
+    return joinCount;
+  }
+
+  List<Long> getSampleKeys() {
+    int keyCount = Math.clamp(exchangeCount - (long) SAMPLE_THRESHOLD, 0, SAMPLE_SIZE);
+    return sampleKeys == null ? List.of() : Arrays.stream(sampleKeys, 0, keyCount).boxed().toList();
+  }
+
+  void resetLoad() {
+    exchangeCount = 0;
+    viewingMs = 0;
+    joinCount = 0;
   }
 
   private static int computeIndex(
@@ -69,61 +176,5 @@ public final class Swarm {
                   "reachability is UDP_BLOCKED; expected the class of a source");
         };
     return (family == AddressFamily.IPV4 ? 0 : 6) + (isClaimable ? 3 : 0) + classIndex;
-  }
-
-  HolderIndex getHolders(AddressFamily family, Reachability reachability, boolean isClaimable) {
-    int index = computeIndex(family, reachability, isClaimable);
-    HolderIndex found = holders[index];
-    if (found == null) {
-      found = new HolderIndex();
-      holders[index] = found;
-    }
-    return found;
-  }
-
-  boolean hasHolders() {
-    return Arrays.stream(holders).anyMatch(index -> index != null && !index.isEmpty());
-  }
-
-  /** {@code elapsedMs} is the time since the viewer's previous exchange. */
-  public void recordExchange(long localityKey, boolean isJoin, long elapsedMs, long nowMs) {
-    viewingMs += Math.clamp(elapsedMs, EXCHANGE_PERIOD_MS, HeartbeatScheduler.MAX_INTERVAL_MS);
-    lastDemandMs = nowMs;
-
-    joinCount += isJoin ? 1 : 0;
-    int sampleIndex = exchangeCount++ - SAMPLE_THRESHOLD;
-    if (sampleIndex >= 0 && sampleIndex < SAMPLE_SIZE) {
-      if (sampleKeys == null) {
-        sampleKeys = new long[SAMPLE_SIZE];
-      }
-      sampleKeys[sampleIndex] = localityKey;
-    }
-  }
-
-  List<Long> getSampleKeys() {
-    int keyCount = Math.clamp(exchangeCount - (long) SAMPLE_THRESHOLD, 0, SAMPLE_SIZE);
-    return sampleKeys == null ? List.of() : Arrays.stream(sampleKeys, 0, keyCount).boxed().toList();
-  }
-
-  /**
-   * Returns whether a viewer with {@code slotCount} slots, for which no peer has {@code piece},
-   * should fetch ahead from its server. Call before {@link #recordShortage}.
-   */
-  public boolean trySendAhead(int piece, int slotCount, long nowMs) {
-    return lockstep.trySendAhead(piece, slotCount, nowMs);
-  }
-
-  /**
-   * Notes that no peer, or no near one, could serve {@code piece} to a viewer in {@code ispName}.
-   */
-  public void recordShortage(
-      long viewerId, String ispName, int piece, boolean hasNoPeer, long nowMs) {
-    if (shortages == null) {
-      shortages = new Shortages();
-    }
-    shortages.recordShortage(viewerId, ispName, piece, hasNoPeer, nowMs);
-    if (hasNoPeer) {
-      lockstep.recordShortage(piece, nowMs);
-    }
   }
 }

@@ -1,11 +1,25 @@
 package com.sowatch.core.index;
 
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.flat.FlagColumn;
+import com.sowatch.core.flat.IntColumn;
+import com.sowatch.core.flat.ListColumn;
+import com.sowatch.core.flat.RowLayout;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.lease.Availability;
+import com.sowatch.core.lease.Claims;
+import com.sowatch.core.lease.SlotAccounts;
+import com.sowatch.core.member.Holdings;
 import com.sowatch.core.member.LargeRecordLimiter;
-import com.sowatch.core.member.Member;
+import com.sowatch.core.member.MemberLayout;
+import com.sowatch.core.member.Members;
 import com.sowatch.core.member.PieceRanges;
+import com.sowatch.core.member.Supplies;
+import com.sowatch.core.reachability.Paths;
 import com.sowatch.core.routing.ShardLoad;
+import com.sowatch.core.state.MemberTables;
 import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Reachability;
 import java.util.ArrayList;
@@ -14,28 +28,71 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** The shard's swarms, the peers' entries in their indexes, and the load that they cause. */
+/** The shard's swarms, the peers' entries in their tries, and the load that they cause. */
 public final class SwarmRegistry {
   private static final int REPORTED_TITLE_COUNT = 8;
   private static final int IDLE_RETENTION_MS = 30_000;
 
-  public final RelayIndex relays = new RelayIndex();
+  private static final RowLayout.Segment SEGMENT = MemberLayout.SWARM_REGISTRY;
+  private static final ListColumn POSITIONS = SEGMENT.addList(MemberLayout.RANGE_COUNT_BITS);
+  private static final FlagColumn IS_INDEXED = SEGMENT.addFlag();
 
+  // How the peer is indexed.
+  private static final FlagColumn IS_BUSY = SEGMENT.addFlag();
+  private static final IntColumn CLASS = SEGMENT.addInt(3);
+  private static final IntColumn LOCATIONS_VERSION = SEGMENT.addInt(Locator.VERSION_BITS);
+  private static final IntColumn FREE_WINDOW = SEGMENT.addInt(FreeWindow.BIT_COUNT);
+
+  /** Whether some of its ranges found no room. */
+  private static final FlagColumn IS_INCOMPLETE = SEGMENT.addFlag();
+
+  private final Rows rows;
+  private final Members members;
+  private final Holdings holdings;
+  private final Supplies supplies;
+  private final Paths paths;
+  private final SlotAccounts slots;
+  private final Claims claims;
+  private final Availability availability;
   private final Locator locator;
+  private final HolderIndex holders;
+  private final RelayIndex relayIndex;
+  private final IntArrayList indexedPeers = new IntArrayList();
   private final Int2ObjectHashMap<Swarm> swarms = new Int2ObjectHashMap<>();
-  private final LargeRecordLimiter largeRecords = new LargeRecordLimiter();
+  private final LargeRecordLimiter largeRecords;
   private long maxSwarmCount = Long.MAX_VALUE;
   private ShardPolicy policy = ShardPolicy.DEFAULT;
   private ServerOnlyIsps serverOnlyIsps = new ServerOnlyIsps(policy.serverOnlyIsps());
   private long loadWindowStartMs;
-  private List<Member> indexedPeers = new ArrayList<>();
 
-  public SwarmRegistry(Locator locator, long nowMs) {
+  public SwarmRegistry(MemberTables tables, Locator locator, long nowMs) {
+    rows = tables.rows;
+    members = tables.members;
+    holdings = tables.holdings;
+    supplies = tables.supplies;
+    paths = tables.paths;
+    slots = tables.slots;
+    claims = tables.claims;
+    availability = tables.availability;
     this.locator = locator;
+    holders = new HolderIndex(rows, POSITIONS, locator);
+    relayIndex = new RelayIndex(tables, locator);
+    largeRecords = new LargeRecordLimiter(rows);
     loadWindowStartMs = nowMs;
+  }
+
+  /** Returns the forest of the roots that {@link Swarm#findHolders} returns. */
+  public HolderIndex getHolders() {
+    return holders;
+  }
+
+  public RelayIndex getRelayIndex() {
+    return relayIndex;
   }
 
   /** Beyond {@code count} swarms, only a demand adds one, which takes an access pass. */
@@ -51,14 +108,14 @@ public final class SwarmRegistry {
     return previous;
   }
 
-  public boolean isServerOnly(Member peer) {
+  public boolean isServerOnly(int peer) {
     return !serverOnlyIsps.isEmpty()
         && serverOnlyIsps.containsGroup(locator.getTopology(), locator.locateMember(peer));
   }
 
   /** Such peers stay out of the indexes, where they would exhaust a search. */
-  public boolean isDisabled(Member peer) {
-    return isServerOnly(peer) || policy.excludesSource(peer.peerId);
+  public boolean isDisabled(int peer) {
+    return isServerOnly(peer) || policy.excludesSource(members.getPeerId(peer));
   }
 
   public Swarm getSwarm(int titleId) {
@@ -73,128 +130,131 @@ public final class SwarmRegistry {
     return swarms.size();
   }
 
+  /** Returns whether the peer is among the claimable holders, instead of the free ones. */
+  public boolean isIndexedAsBusy(int peer) {
+    return rows.get(peer, IS_BUSY);
+  }
+
   /**
    * Keeps a peer in the indexes exactly while it has a free cell or a claimable slot. After a
    * change of locations, each peer moves to its new key here, which spreads the work over one
    * heartbeat.
    */
-  public void updateIndexes(Member source, long nowMs) {
-    boolean isBusy = !source.hasFreeSlot();
-    boolean isIndexed =
-        !source.isServer
-            && source.path.reachability != Reachability.UDP_BLOCKED
-            && source.isListable(nowMs)
-            && (!isBusy || source.isClaimable(nowMs) || source.hasFreeRun(1))
-            && !isDisabled(source);
-    if (isIndexed) {
-      locator.locateMember(source);
+  public void updateIndexes(int source, long nowMs) {
+    if (members.isServer(source)
+        || paths.getReachability(source) == Reachability.UDP_BLOCKED
+        || !availability.isListable(source, nowMs)
+        || isDisabled(source)) {
+      removeFromIndexes(source);
+      return;
     }
-    if (!isIndexed
-        || isBusy != source.index.isIndexedAsClaimable
-        || source.index.isIndexKeyOutdated) {
+    boolean isBusy = !availability.hasFreeSlot(source);
+    if (isBusy && !claims.isClaimable(source, nowMs) && !availability.hasFreeRun(source, 1)) {
+      removeFromIndexes(source);
+      return;
+    }
+    if (isBusy != isIndexedAsBusy(source) || isKeyOutdated(source)) {
       removeFromIndexes(source);
     }
-    relays.updatePeer(source, isIndexed && !isBusy, nowMs);
-    updateFreeWindow(source, isIndexed && isBusy ? FreeWindow.measureWindow(source) : 0, nowMs);
-    if (isIndexed
-        && source.index.indexEntries == null
-        && largeRecords.tryChargeRanges(source.record.ranges.length, false, nowMs)) {
-      source.index.isIndexedAsClaimable = isBusy;
-      source.index.isIndexKeyOutdated = false;
-      HolderIndex.Entry[] entries = new HolderIndex.Entry[source.record.ranges.length];
-      for (int i = 0; i < entries.length; i++) {
-        long range = source.record.ranges[i];
-        if (swarms.size() >= maxSwarmCount && !swarms.containsKey(PieceRanges.getTitleId(range))) {
-          // The next call tries again, since the title may have a viewer by then.
-          source.index.isIndexKeyOutdated = true;
-          continue;
-        }
-        entries[i] =
-            getSwarm(PieceRanges.getTitleId(range))
-                .getHolders(source.family, source.path.reachability, isBusy)
-                .addRange(source, PieceRanges.getStart(range), PieceRanges.getEnd(range));
-      }
-      source.index.indexEntries = entries;
-      if (!isBusy || source.isClaimable(nowMs)) {
-        indexedPeers.add(source);
-      }
+    relayIndex.updatePeer(source, !isBusy, nowMs);
+    int window =
+        isBusy
+            ? FreeWindow.measureWindow(
+                slots.findFreeCells(source), supplies.getSlotKilobitsPerSecond(source))
+            : 0;
+    boolean isIndexed = rows.get(source, IS_INDEXED);
+    if ((isIndexed && window == rows.get(source, FREE_WINDOW))
+        || !largeRecords.tryChargeRanges(holdings.getRangeCount(source), false, nowMs)) {
+      return;
     }
-  }
-
-  /** Returns the peers that have become free or claimable since the previous call. */
-  public List<Member> takeIndexedPeers() {
-    if (indexedPeers.isEmpty()) {
-      return List.of();
-    }
-    List<Member> taken = indexedPeers;
-    indexedPeers = new ArrayList<>();
-    return taken;
-  }
-
-  private void updateFreeWindow(Member peer, int window, long nowMs) {
-    HolderIndex.Entry[] entries = peer.index.indexEntries;
-    if (entries == null) {
-      peer.index.freeWindow = window;
-    } else if (window != peer.index.freeWindow
-        && largeRecords.tryChargeRanges(entries.length, false, nowMs)) {
-      peer.index.freeWindow = window;
-      for (HolderIndex.Entry entry : entries) {
-        HolderIndex.updateWindow(entry, window);
-      }
-    }
-  }
-
-  public void removeFromIndexes(Member source) {
-    RelayIndex.removePeer(source);
-    if (source.index.indexEntries != null) {
-      for (HolderIndex.Entry entry : source.index.indexEntries) {
-        HolderIndex.removeRange(entry);
-      }
-      source.index.indexEntries = null;
-    }
-  }
-
-  /** Moves the entries of a holding that has kept its range count. */
-  public static void updateIndexedRanges(Member peer, Holding holding) {
-    if (peer.index.indexEntries != null) {
-      RangeSet pieces = holding.items();
-      int firstIndex = PieceRanges.findFirstIndex(peer.record.ranges, holding.scope());
-      for (int i = 0; i < pieces.getRangeCount(); i++) {
-        HolderIndex.updateRange(
-            peer.index.indexEntries[firstIndex + i], pieces.getStart(i), pieces.getEnd(i));
+    rows.set(source, FREE_WINDOW, window);
+    if (isIndexed) {
+      holders.updateWindow(source, window);
+    } else {
+      addToIndexes(source, isBusy, window);
+      if (!isBusy || claims.isClaimable(source, nowMs)) {
+        indexedPeers.addInt(source);
       }
     }
   }
 
   /**
+   * Visits the peers that have become free or claimable since the previous call, and are still
+   * indexed. Those that the visitor causes to be indexed wait for the next call.
+   */
+  public void visitIndexedPeers(IntConsumer visitor) {
+    int count = indexedPeers.size();
+    for (int i = 0; i < count; i++) {
+      if (rows.get(indexedPeers.getInt(i), IS_INDEXED)) {
+        visitor.accept(indexedPeers.getInt(i));
+      }
+    }
+    for (int i = count; i < indexedPeers.size(); i++) {
+      indexedPeers.setInt(i - count, indexedPeers.getInt(i));
+    }
+    for (int i = 0; i < count; i++) {
+      indexedPeers.popInt();
+    }
+  }
+
+  public void removeFromIndexes(int source) {
+    relayIndex.removePeer(source);
+    if (rows.get(source, IS_INDEXED)) {
+      rows.set(source, IS_INDEXED, false);
+      holders.removeHolder(source, _ -> {});
+    }
+  }
+
+  /** Call before {@code update} is stored. A peer whose number of ranges changes is removed. */
+  public void updateIndexedRanges(int peer, HoldingsUpdate update) {
+    if (update.baseSequence() == 0) {
+      removeFromIndexes(peer);
+    }
+    for (int i = 0; i < update.holdings().size() && rows.get(peer, IS_INDEXED); i++) {
+      Holding holding = update.holdings().get(i);
+      RangeSet pieces = holding.items();
+      if (pieces.getRangeCount() != holdings.countRanges(peer, holding.scope())) {
+        removeFromIndexes(peer);
+        return;
+      }
+      int firstIndex = holdings.findFirstIndex(peer, holding.scope());
+      for (int range = 0; range < pieces.getRangeCount(); range++) {
+        holders.updateRange(peer, firstIndex + range, pieces.getStart(range), pieces.getEnd(range));
+      }
+    }
+  }
+
+  /** Brings the peer's positions in the tries into the cache. */
+  public long touchPositions(int peer) {
+    return holders.touchPositions(peer);
+  }
+
+  /** Brings the leaf entry into the cache that the peer's next heartbeat probably changes. */
+  public long touchEntry(int peer) {
+    return holders.touchSpan(peer);
+  }
+
+  /**
    * Returns what one more slot of {@code peer} would gain for the viewers that recently lacked one.
    */
-  public int findDemandWeight(Member peer, long nowMs) {
+  public int findDemandWeight(int peer, long nowMs) {
     int weight = Shortages.IDLE_WEIGHT;
-    for (long range : peer.record.ranges) {
-      Swarm swarm = swarms.get(PieceRanges.getTitleId(range));
-      if (swarm != null && swarm.shortages != null) {
-        weight =
-            Math.max(
-                weight,
-                swarm.shortages.findWeight(
-                    locator.findIspName(peer),
-                    PieceRanges.getStart(range),
-                    PieceRanges.getEnd(range),
-                    nowMs));
+    for (int i = 0; i < holdings.getRangeCount(peer); i++) {
+      long range = holdings.getRange(peer, i);
+      Shortages shortages = findShortages(range);
+      if (shortages != null) {
+        weight = Math.max(weight, shortages.findWeight(locator.findIspId(peer), range, nowMs));
       }
     }
     return weight;
   }
 
   /** Returns whether a viewer has recently found no peer for a piece that {@code peer} holds. */
-  public boolean isContended(Member peer, long nowMs) {
-    for (long range : peer.record.ranges) {
-      Swarm swarm = swarms.get(PieceRanges.getTitleId(range));
-      if (swarm != null
-          && swarm.shortages != null
-          && swarm.shortages.containsServerShortage(
-              PieceRanges.getStart(range), PieceRanges.getEnd(range), nowMs)) {
+  public boolean isContended(int peer, long nowMs) {
+    for (int i = 0; i < holdings.getRangeCount(peer); i++) {
+      long range = holdings.getRange(peer, i);
+      Shortages shortages = findShortages(range);
+      if (shortages != null && shortages.containsServerShortage(range, nowMs)) {
         return true;
       }
     }
@@ -206,14 +266,14 @@ public final class SwarmRegistry {
     double windowMs = (double) Math.max(1, nowMs - loadWindowStartMs);
     loadWindowStartMs = nowMs;
     PriorityQueue<Swarm> busiest =
-        new PriorityQueue<>(Comparator.comparingInt(swarm -> swarm.exchangeCount));
+        new PriorityQueue<>(Comparator.comparingInt(Swarm::getExchangeCount));
     List<Swarm> reported = new ArrayList<>();
     long viewingMs = 0;
     long joinCount = 0;
     for (Swarm swarm : swarms.values()) {
-      viewingMs += swarm.viewingMs;
-      joinCount += swarm.joinCount;
-      if (swarm.exchangeCount > 0) {
+      viewingMs += swarm.getViewingMs();
+      joinCount += swarm.getJoinCount();
+      if (swarm.getExchangeCount() > 0) {
         (splitTitleIds.contains(swarm.titleId) ? reported : busiest).add(swarm);
         if (busiest.size() > REPORTED_TITLE_COUNT) {
           busiest.remove();
@@ -226,20 +286,51 @@ public final class SwarmRegistry {
             .map(swarm ->
                 new ShardLoad.TitleLoad(
                     swarm.titleId,
-                    (int) (swarm.viewingMs / windowMs),
-                    swarm.joinCount * 1_000.0 / windowMs,
+                    (int) (swarm.getViewingMs() / windowMs),
+                    swarm.getJoinCount() * 1_000.0 / windowMs,
                     swarm.getSampleKeys()))
             .toList();
     for (Iterator<Swarm> iterator = swarms.values().iterator(); iterator.hasNext(); ) {
       Swarm swarm = iterator.next();
-      swarm.exchangeCount = 0;
-      swarm.viewingMs = 0;
-      swarm.joinCount = 0;
-      if (swarm.lastDemandMs < nowMs - IDLE_RETENTION_MS && !swarm.hasHolders()) {
+      swarm.resetLoad();
+      if (swarm.tryRetire(holders, nowMs - IDLE_RETENTION_MS)) {
         iterator.remove();
       }
     }
     return new ShardLoad(
         shardId, (int) (viewingMs / windowMs), joinCount * 1_000.0 / windowMs, titles);
+  }
+
+  /** An incomplete peer is indexed again, since its titles may have viewers by now. */
+  private boolean isKeyOutdated(int peer) {
+    return rows.get(peer, IS_INCOMPLETE)
+        || rows.get(peer, LOCATIONS_VERSION) != locator.getLocationsVersion()
+        || rows.get(peer, CLASS) != paths.getReachability(peer).ordinal();
+  }
+
+  private void addToIndexes(int peer, boolean isBusy, int window) {
+    Reachability reachability = paths.getReachability(peer);
+    rows.set(peer, IS_INDEXED, true);
+    rows.set(peer, IS_BUSY, isBusy);
+    rows.set(peer, IS_INCOMPLETE, false);
+    rows.set(peer, CLASS, reachability.ordinal());
+    rows.set(peer, LOCATIONS_VERSION, locator.getLocationsVersion());
+    holders.addHolder(peer, holdings.getRangeCount(peer));
+    for (int i = 0; i < holdings.getRangeCount(peer); i++) {
+      long range = holdings.getRange(peer, i);
+      int titleId = PieceRanges.getTitleId(range);
+      if (swarms.size() >= maxSwarmCount && !swarms.containsKey(titleId)) {
+        rows.set(peer, IS_INCOMPLETE, true);
+        continue;
+      }
+      int root =
+          getSwarm(titleId).getOrAddHolders(holders, members.getFamily(peer), reachability, isBusy);
+      holders.addRange(root, peer, i, range, window);
+    }
+  }
+
+  private @Nullable Shortages findShortages(long range) {
+    Swarm swarm = swarms.get(PieceRanges.getTitleId(range));
+    return swarm == null ? null : swarm.findShortages();
   }
 }

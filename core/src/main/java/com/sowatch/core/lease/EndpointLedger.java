@@ -1,11 +1,16 @@
 package com.sowatch.core.lease;
 
-import com.sowatch.core.member.Member;
+import static com.sowatch.core.flat.Rows.NONE;
+
+import com.sowatch.core.flat.HashIndex;
+import com.sowatch.core.flat.LongColumn;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.member.MemberLayout;
+import com.sowatch.core.member.Members;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Hashing;
-import com.sowatch.protocol.SlotTime;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -16,64 +21,63 @@ import org.agrona.collections.Long2ObjectHashMap;
  * inherits before it has heard from their sources.
  */
 public final class EndpointLedger {
+  private static final LongColumn ENDPOINT_KEY = MemberLayout.ENDPOINT_LEDGER.addLong();
+
+  private final Rows rows;
+  private final Members members;
+  private final SlotAccounts slots;
   private final RecordWriter writer;
-  private final Long2ObjectHashMap<Member> soleSourcesByKey = new Long2ObjectHashMap<>();
+  private final HashIndex soleSourcesByKey = new HashIndex(0, source -> getKey((int) source));
   private final Long2ObjectHashMap<SharedEndpoint> sharedByKey = new Long2ObjectHashMap<>();
 
-  public EndpointLedger(RecordWriter writer) {
+  public EndpointLedger(Rows rows, Members members, SlotAccounts slots, RecordWriter writer) {
+    this.rows = rows;
+    this.members = members;
+    this.slots = slots;
     this.writer = writer;
   }
 
   /** Restores a source's {@link ShardTable.Kind#SHARED_ENDPOINT} record. */
-  public void loadSource(Member source, long endpointKey) {
-    source.account.endpointKey = endpointKey;
-    addToShared(source, sharedByKey.computeIfAbsent(endpointKey, _ -> new SharedEndpoint()));
+  public void loadSource(int source, long endpointKey) {
+    rows.set(source, ENDPOINT_KEY, endpointKey);
+    slots.joinEndpoint(source, sharedByKey.computeIfAbsent(endpointKey, _ -> new SharedEndpoint()));
   }
 
   /** Call after each offer that changes the source's supply. */
-  public void updateSource(Member source) {
-    long key = computeKey(source);
-    if (key != source.account.endpointKey) {
+  public void updateSource(int source, int port) {
+    long key = computeKey(members.getEndpoint(source, port), members.isServer(source));
+    if (key != getKey(source)) {
       removeSource(source);
-      source.account.endpointKey = key;
+      rows.set(source, ENDPOINT_KEY, key);
       addSource(source, key);
     }
-    SharedEndpoint shared = source.account.sharedEndpoint;
-    if (shared != null
-        && (!shared.leaseLimit.exceeds(source.supply.leaseLimit)
-            || shared.leaseLimitSourceId == source.peerId)) {
-      shared.leaseLimit = source.supply.leaseLimit;
-      shared.leaseLimitSourceId = source.peerId;
+    SharedEndpoint shared = slots.findSharedEndpoint(source);
+    if (shared != null) {
+      shared.offerLeaseLimit(source, slots.getLeaseLimit(source));
     }
   }
 
-  public void removeSource(Member source) {
-    LeaseAccount account = source.account;
-    SharedEndpoint shared = account.sharedEndpoint;
+  public void removeSource(int source) {
+    SharedEndpoint shared = slots.findSharedEndpoint(source);
     if (shared == null) {
-      soleSourcesByKey.remove(account.endpointKey);
+      soleSourcesByKey.removeKey(getKey(source));
       return;
     }
-    account.sharedEndpoint = null;
-    shared.leased = shared.leased.minus(account.leased);
-    shared.retired = shared.retired.minus(account.retired);
-    if (shared.leaseLimitSourceId == source.peerId) {
-      shared.leaseLimit = SlotTime.NONE;
+    slots.leaveEndpoint(source);
+    if (shared.isEmpty()) {
+      sharedByKey.remove(getKey(source));
     }
-    if (--shared.sourceCount == 0) {
-      sharedByKey.remove(account.endpointKey);
-    }
-    writer.deleteRecord(ShardTable.Kind.SHARED_ENDPOINT, source.peerId);
+    writer.deleteRecord(ShardTable.Kind.SHARED_ENDPOINT, members.getPeerId(source));
   }
 
-  private void addSource(Member source, long key) {
+  private void addSource(int source, long key) {
     SharedEndpoint shared = sharedByKey.get(key);
     if (shared == null) {
-      Member first = soleSourcesByKey.put(key, source);
-      if (first == null) {
+      int first = (int) soleSourcesByKey.putLocation(key, source);
+      if (first == NONE) {
         return;
       }
-      soleSourcesByKey.remove(key);
+      soleSourcesByKey.removeKey(key);
       shared = new SharedEndpoint();
       sharedByKey.put(key, shared);
       logAndShare(first, shared);
@@ -81,24 +85,20 @@ public final class EndpointLedger {
     logAndShare(source, shared);
   }
 
-  private void logAndShare(Member source, SharedEndpoint shared) {
-    addToShared(source, shared);
+  private void logAndShare(int source, SharedEndpoint shared) {
+    slots.joinEndpoint(source, shared);
     writer
-        .putRecord(ShardTable.Kind.SHARED_ENDPOINT, source.peerId, Long.BYTES)
-        .putLong(source.account.endpointKey);
+        .putRecord(ShardTable.Kind.SHARED_ENDPOINT, members.getPeerId(source), Long.BYTES)
+        .putLong(getKey(source));
   }
 
-  private static void addToShared(Member source, SharedEndpoint shared) {
-    source.account.sharedEndpoint = shared;
-    shared.sourceCount++;
-    shared.leased = shared.leased.plus(source.account.leased);
-    shared.retired = shared.retired.plus(source.account.retired);
+  private long getKey(int source) {
+    return rows.get(source, ENDPOINT_KEY);
   }
 
   /** Never 0. The role is part of the key, so a peer cannot take a server's slots. */
-  private static long computeKey(Member source) {
-    Endpoint address = source.getSender().getAddress();
-    long hash = Hashing.mixBits(Hashing.mixBits(address.addressHigh()) ^ address.addressLow());
-    return Hashing.mixBits(hash + 2L * source.supply.port + (source.isServer ? 1 : 0)) | 1;
+  private static long computeKey(Endpoint endpoint, boolean isServer) {
+    long hash = Hashing.mixBits(Hashing.mixBits(endpoint.addressHigh()) ^ endpoint.addressLow());
+    return Hashing.mixBits(hash + 2L * endpoint.port() + (isServer ? 1 : 0)) | 1;
   }
 }

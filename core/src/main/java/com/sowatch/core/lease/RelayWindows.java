@@ -1,6 +1,10 @@
 package com.sowatch.core.lease;
 
-import com.sowatch.core.member.Member;
+import static com.sowatch.protocol.LeaseWindow.CELLS_PER_FRAME;
+import static com.sowatch.protocol.LeaseWindow.CELL_MS;
+
+import com.sowatch.core.member.Supplies;
+import com.sowatch.core.reachability.Relays;
 import com.sowatch.protocol.LeaseWindow;
 
 /**
@@ -8,24 +12,30 @@ import com.sowatch.protocol.LeaseWindow;
  * relay's window is up to a cell later, which the request's way to the source takes anyway.
  */
 public final class RelayWindows {
-  private RelayWindows() {}
+  private final Supplies supplies;
+  private final Relays relays;
+  private final SlotAccounts slots;
+
+  public RelayWindows(Supplies supplies, Relays relays, SlotAccounts slots) {
+    this.supplies = supplies;
+    this.relays = relays;
+    this.slots = slots;
+  }
 
   /** Returns the cells of {@code source} in which {@code relay} can forward one more transfer. */
-  public static long findFreeCells(Member source, Member relay) {
+  public long findFreeCells(int source, int relay) {
     // The relay's limit is that of its downlink. Counting its uploads too needs no second account.
-    long fullCells = relay.account.leased.findCellsAbove(relay.relay.slotCount - 1);
-    return Long.rotateRight(relay.findFreeCells() & ~fullCells, computeShift(source, relay));
+    long fullCells = slots.findCellsAbove(relay, relays.getSlotCount(relay) - 1);
+    return Long.rotateRight(slots.findFreeCells(relay) & ~fullCells, computeShift(source, relay));
   }
 
-  static LeaseWindow toRelayWindow(LeaseWindow window, Member source, Member relay) {
-    int firstCell =
-        (window.firstCell() + computeShift(source, relay)) % LeaseWindow.CELLS_PER_FRAME;
-    return window.isWhole() ? LeaseWindow.WHOLE : new LeaseWindow(firstCell, window.cellCount());
+  public LeaseWindow toRelayWindow(LeaseWindow window, int source, int relay) {
+    int firstCell = (window.firstCell() + computeShift(source, relay)) % CELLS_PER_FRAME;
+    return Windows.getWindow(firstCell, window.cellCount());
   }
 
-  private static int computeShift(Member source, Member relay) {
-    long differenceMs = relay.supply.clockOffsetMs - source.supply.clockOffsetMs;
-    return Math.floorMod(
-        Math.ceilDiv(differenceMs, LeaseWindow.CELL_MS), LeaseWindow.CELLS_PER_FRAME);
+  private int computeShift(int source, int relay) {
+    long differenceMs = supplies.toSourceMs(relay, 0) - supplies.toSourceMs(source, 0);
+    return Math.floorMod(Math.ceilDiv(differenceMs, CELL_MS), CELLS_PER_FRAME);
   }
 }

@@ -1,2 +1,2 @@
-/** Granting, renewing, claiming and releasing slots. */
+/** The leases, and the slots that they occupy. */
 package com.sowatch.core.lease;

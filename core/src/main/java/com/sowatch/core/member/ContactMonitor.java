@@ -1,7 +1,11 @@
 package com.sowatch.core.member;
 
+import static com.sowatch.core.flat.Rows.NEVER;
+
 import com.sowatch.core.Sender;
 import com.sowatch.core.ServerContact;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.flat.TimeColumn;
 import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Role;
@@ -24,9 +28,16 @@ public final class ContactMonitor {
   /** The polling senders whose datagrams one sparse exchange a second equals. */
   private static final int SPARSE_WEIGHT = 4;
 
+  /** The start of the window in which the member is counted. */
+  private static final TimeColumn COUNTED_WINDOW_MS = MemberLayout.CONTACT_MONITOR.addTime();
+
+  /** The start of the second in which {@link #sparseSenders} counts the member. */
+  private static final TimeColumn COUNTED_DUE_MS = MemberLayout.CONTACT_MONITOR.addTime();
+
+  private final Rows rows;
   private final long termStartMs;
-  private long lastExchangeMs = Member.NEVER;
-  private long lastEchoMs = Member.NEVER;
+  private long lastExchangeMs = NEVER;
+  private long lastEchoMs = NEVER;
   private boolean hasServer;
 
   private final int inheritedSenderCount;
@@ -46,7 +57,8 @@ public final class ContactMonitor {
   private int previousRecentCount;
 
   /** {@code inheritedSenderCount} estimates the senders before the term. */
-  public ContactMonitor(int inheritedSenderCount, long termStartMs) {
+  public ContactMonitor(Rows rows, int inheritedSenderCount, long termStartMs) {
+    this.rows = rows;
     this.termStartMs = termStartMs;
     sparseSenders = new DueExchanges(termStartMs);
     recentStartMs = termStartMs;
@@ -55,8 +67,8 @@ public final class ContactMonitor {
     this.inheritedSenderCount = inheritedSenderCount;
   }
 
-  public void recordInheritedMember(Member member) {
-    hasServer |= member.isServer;
+  public void recordInheritedMember(boolean isServer) {
+    hasServer |= isServer;
   }
 
   /**
@@ -66,28 +78,28 @@ public final class ContactMonitor {
    * @param intervalMs the time until the member's next exchange
    */
   public void recordExchange(
-      Member member, Sender sender, Exchange exchange, long echoMs, int intervalMs, long nowMs) {
+      int member, Sender sender, Exchange exchange, long echoMs, int intervalMs, long nowMs) {
     if (!sender.usesDatagrams()) {
       // A sender that has turned to HTTPS stays counted for a window: this leader may be the cause.
       httpsExchangeCount++;
       return;
     }
     advanceWindow(nowMs);
-    if (member.session.contactWindowMs == windowStartMs) {
+    if (rows.get(member, COUNTED_WINDOW_MS) == windowStartMs) {
       senderCount--;
-    } else if (member.session.contactWindowMs == previousWindowStartMs) {
+    } else if (rows.get(member, COUNTED_WINDOW_MS) == previousWindowStartMs) {
       previousSenderCount--;
     }
-    member.session.contactWindowMs = Member.NEVER;
-    sparseSenders.removeMember(member.session.dueSecond);
-    member.session.dueSecond = Member.NEVER;
+    rows.set(member, COUNTED_WINDOW_MS, NEVER);
+    sparseSenders.removeMember(rows.get(member, COUNTED_DUE_MS));
+    rows.set(member, COUNTED_DUE_MS, NEVER);
     if (intervalMs > MAX_POLLING_INTERVAL_MS && exchange.hasCapability(Capabilities.HINTS)) {
       if (isHeartbeatExpected(exchange)) {
-        member.session.dueSecond = sparseSenders.addMember(nowMs + intervalMs, nowMs);
+        rows.set(member, COUNTED_DUE_MS, sparseSenders.addMember(nowMs + intervalMs, nowMs));
         recentCount++;
       }
     } else if (sender.getRole() == Role.SERVER || isHeartbeatExpected(exchange)) {
-      member.session.contactWindowMs = windowStartMs;
+      rows.set(member, COUNTED_WINDOW_MS, windowStartMs);
       senderCount++;
     }
     if (sender.getRole() == Role.SERVER) {

@@ -15,16 +15,17 @@ final class DueExchanges {
     firstSecond = toSecond(nowMs) - RETENTION_SECONDS;
   }
 
-  /** Returns the second to pass to {@link #removeMember}. */
+  /** Returns the time to pass to {@link #removeMember}. */
   long addMember(long dueMs, long nowMs) {
     removeExpiredSeconds(nowMs);
     long second = Math.min(toSecond(dueMs), firstSecond + BUCKET_COUNT - 1);
     counts[Math.floorMod(second, BUCKET_COUNT)]++;
     memberCount++;
-    return second;
+    return second * 1_000;
   }
 
-  void removeMember(long dueSecond) {
+  void removeMember(long dueMs) {
+    long dueSecond = toSecond(dueMs);
     if (dueSecond >= firstSecond) {
       counts[Math.floorMod(dueSecond, BUCKET_COUNT)]--;
       memberCount--;

@@ -1,5 +1,10 @@
 package com.sowatch.core.member;
 
+import static com.sowatch.core.flat.Rows.NEVER;
+
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.flat.TimeColumn;
+
 /**
  * Limits, over all peers of a shard, the work that is proportional to the size of a large record.
  * The limit on a sender's exchanges bounds only the work for ordinary records.
@@ -10,10 +15,10 @@ public final class LargeRecordLimiter {
 
   public static final int RANGES_PER_MS = 100;
 
-  private static final int BURST_MS = 2_000;
-
   /** A peer with a large record that sends more often yields to those that do not. */
   public static final int SPACING_MS = 2_000;
+
+  private static final int BURST_MS = 2_000;
 
   /** One peer's rate: what an ordinary record costs at the limit on exchanges. */
   private static final int PEER_RANGES_PER_MS = 5;
@@ -21,21 +26,31 @@ public final class LargeRecordLimiter {
   /** Lets a peer report the largest record without a pause. */
   private static final int PEER_BURST_MS = 30_000;
 
-  /** The generic cell rate algorithm's state. */
-  private long chargedUntilMs = Member.NEVER;
+  // The generic cell rate algorithm's state, for one peer and for all.
+  private static final TimeColumn CHARGED_UNTIL_MS = MemberLayout.LARGE_RECORD_LIMITER.addTime();
+  private long chargedUntilMs = NEVER;
 
-  /** Charges an exchange to its sender's rate and the shared one; returns false if over either. */
-  public boolean tryChargeExchange(Member peer, long nowMs) {
-    int rangeCount = peer.record.ranges.length;
+  private final Rows rows;
+
+  public LargeRecordLimiter(Rows rows) {
+    this.rows = rows;
+  }
+
+  /**
+   * Charges an exchange to its sender's rate and the shared one; returns false if over either.
+   *
+   * @param elapsedMs the time since the peer's previous exchange
+   */
+  public boolean tryChargeExchange(int peer, int rangeCount, long elapsedMs, long nowMs) {
     if (rangeCount <= MAX_ORDINARY_RANGE_COUNT) {
       return true;
     }
-    Session session = peer.session;
-    if (session.rangeLimitMs > nowMs + PEER_BURST_MS
-        || !tryChargeRanges(rangeCount, nowMs - session.lastExchangeMs >= SPACING_MS, nowMs)) {
+    long peerMs = rows.get(peer, CHARGED_UNTIL_MS);
+    if (peerMs > nowMs + PEER_BURST_MS
+        || !tryChargeRanges(rangeCount, elapsedMs >= SPACING_MS, nowMs)) {
       return false;
     }
-    session.rangeLimitMs = Math.max(session.rangeLimitMs, nowMs) + rangeCount / PEER_RANGES_PER_MS;
+    rows.set(peer, CHARGED_UNTIL_MS, Math.max(peerMs, nowMs) + rangeCount / PEER_RANGES_PER_MS);
     return true;
   }
 

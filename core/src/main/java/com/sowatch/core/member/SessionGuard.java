@@ -1,7 +1,11 @@
 package com.sowatch.core.member;
 
+import static com.sowatch.core.flat.Rows.NEVER;
+
 import com.sowatch.core.Authenticator;
 import com.sowatch.core.Sender;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.flat.TimeColumn;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Stamp;
@@ -17,23 +21,41 @@ public final class SessionGuard {
   private static final int SERVER_EXCHANGE_SPACING_MS = 1;
   private static final int BURST_MS = 5_000;
 
+  /** The generic cell rate algorithm's state. */
+  private static final TimeColumn CHARGED_UNTIL_MS = MemberLayout.SESSION_GUARD.addTime();
+
+  private final Rows rows;
+  private final Members members;
+  private final Sessions sessions;
+  private final Holdings holdings;
   private final long term;
   private final long startedMs;
   private final Authenticator authenticator;
   private List<ClockReading> inheritedClocks = List.of();
 
-  public SessionGuard(long term, Authenticator authenticator, long nowMs) {
+  public SessionGuard(
+      long term,
+      Rows rows,
+      Members members,
+      Sessions sessions,
+      Holdings holdings,
+      Authenticator authenticator,
+      long nowMs) {
+    this.rows = rows;
+    this.members = members;
+    this.sessions = sessions;
+    this.holdings = holdings;
     this.term = term;
     this.authenticator = authenticator;
     startedMs = nowMs;
   }
 
-  public Stamp issueStamp(Member member, Sender sender, long nowMs) {
+  public Stamp issueStamp(int member, Sender sender, long nowMs) {
     return new Stamp(
         term,
         nowMs,
         hasSameAddress(member, sender)
-            ? member.session.cookie
+            ? sessions.getCookie(member)
             : authenticator.computeCookie(sender));
   }
 
@@ -43,15 +65,15 @@ public final class SessionGuard {
   }
 
   /**
-   * Returns the earliest time at which {@code exchange} can have been sent; or {@link
-   * Member#NEVER}, if it echoes no valid stamp that was sent to this address.
+   * Returns the earliest time at which {@code exchange} can have been sent; or {@link Rows#NEVER},
+   * if it echoes no valid stamp that was sent to this address.
    */
-  public long findEchoMs(Member member, Exchange exchange, Stamp current) {
+  public long findEchoMs(int member, Exchange exchange, Stamp current) {
     Stamp echo = exchange.echo();
-    long echoMs = Member.NEVER;
+    long echoMs = NEVER;
     if (echo.term() == term) {
       boolean isPlausible = echo.timeMs() >= startedMs && echo.timeMs() <= current.timeMs();
-      echoMs = isPlausible ? echo.timeMs() : Member.NEVER;
+      echoMs = isPlausible ? echo.timeMs() : NEVER;
     } else if (isOrderedAfterRecord(member, exchange)) {
       for (ClockReading reading : inheritedClocks) {
         echoMs = reading.term() == echo.term() ? reading.toEarliestLocalMs(echo.timeMs()) : echoMs;
@@ -59,26 +81,26 @@ public final class SessionGuard {
     }
     return echo.cookie() == current.cookie() && echoMs > current.timeMs() - Timing.STAMP_VALIDITY_MS
         ? echoMs
-        : Member.NEVER;
+        : NEVER;
   }
 
   /**
    * A new leader has no exchange's sequence. But a source renumbers its holdings with each lower
    * offer, so the record shows whether an earlier leader has confirmed one since this offer.
    */
-  private static boolean isOrderedAfterRecord(Member member, Exchange exchange) {
-    long storedSequence = member.getHoldingsSequence(exchange.incarnation());
+  private boolean isOrderedAfterRecord(int member, Exchange exchange) {
+    long storedSequence = holdings.getSequence(member, exchange.incarnation());
     return exchange.offer() != null
-        && member.session.incarnation == exchange.incarnation()
+        && sessions.getIncarnation(member) == exchange.incarnation()
         && storedSequence > 0
         && exchange.offer().update().sequence() >= storedSequence;
   }
 
   /** Returns whether the sender has since sent a later exchange, or a copy from another address. */
-  public static boolean isSuperseded(Member member, Sender sender, Exchange exchange) {
-    return member.session.incarnation == exchange.incarnation()
-        && (exchange.sequence() < member.session.lastSequence
-            || (exchange.sequence() == member.session.lastSequence
+  public boolean isSuperseded(int member, Sender sender, Exchange exchange) {
+    return sessions.getIncarnation(member) == exchange.incarnation()
+        && (exchange.sequence() < sessions.getLastSequence(member)
+            || (exchange.sequence() == sessions.getLastSequence(member)
                 && !hasSameAddress(member, sender)));
   }
 
@@ -86,25 +108,29 @@ public final class SessionGuard {
    * Incarnations have no order. A process proves that it is the later one by echoing a stamp that
    * was issued after any that the known process echoed.
    */
-  public static boolean isEchoRequired(Member member, Exchange exchange, long echoMs) {
-    return member.session.hasIncarnation
-        && member.session.incarnation != exchange.incarnation()
-        && echoMs <= member.session.lastEchoedStampMs;
+  public boolean isEchoRequired(int member, Exchange exchange, long echoMs) {
+    return sessions.hasIncarnation(member)
+        && sessions.getIncarnation(member) != exchange.incarnation()
+        && echoMs <= sessions.getLastEchoedStampMs(member);
   }
 
   /** Charges one exchange by the generic cell rate algorithm; returns false if over the rate. */
-  public static boolean tryChargeExchange(Member member, Role role, long nowMs) {
-    if (member.session.rateLimitMs > nowMs + BURST_MS) {
+  public boolean tryChargeExchange(int member, Role role, long nowMs) {
+    long chargedUntilMs = rows.get(member, CHARGED_UNTIL_MS);
+    if (chargedUntilMs > nowMs + BURST_MS) {
       return false;
     }
-    member.session.rateLimitMs =
-        Math.max(member.session.rateLimitMs, nowMs)
-            + (role == Role.SERVER ? SERVER_EXCHANGE_SPACING_MS : VIEWER_EXCHANGE_SPACING_MS);
+    int spacingMs = role == Role.SERVER ? SERVER_EXCHANGE_SPACING_MS : VIEWER_EXCHANGE_SPACING_MS;
+    rows.set(member, CHARGED_UNTIL_MS, Math.max(chargedUntilMs, nowMs) + spacingMs);
     return true;
   }
 
-  public static boolean hasSameAddress(Member member, Sender sender) {
-    return member.session.sender != null
-        && member.session.sender.getAddress().hasSameAddress(sender.getAddress());
+  /** Forgets the exchanges that have been charged to the member. */
+  public void resetRate(int member) {
+    rows.set(member, CHARGED_UNTIL_MS, NEVER);
+  }
+
+  public boolean hasSameAddress(int member, Sender sender) {
+    return sessions.isHeard(member) && members.hasAddress(member, sender.getAddress());
   }
 }

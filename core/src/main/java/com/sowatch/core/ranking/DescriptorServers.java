@@ -1,7 +1,13 @@
 package com.sowatch.core.ranking;
 
 import com.sowatch.core.index.ServerIndex;
-import com.sowatch.core.member.Member;
+import com.sowatch.core.lease.Availability;
+import com.sowatch.core.member.Members;
+import com.sowatch.core.member.Sessions;
+import com.sowatch.core.member.Supplies;
+import com.sowatch.core.reachability.Paths;
+import com.sowatch.core.reputation.Reputations;
+import com.sowatch.core.state.MemberTables;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.ServerAddress;
@@ -9,25 +15,40 @@ import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
 /** Orders a title's servers for a viewer's direct path. */
 final class DescriptorServers {
   /** Servers that one outage silences all reach this silence before the first is removed. */
   private static final int MAX_COMMON_SILENCE_MS = Timing.HOLDINGS_RETENTION_MS - 60_000;
 
+  private final Members members;
+  private final Sessions sessions;
+  private final Supplies supplies;
+  private final Paths paths;
+  private final Reputations reputations;
+  private final Availability availability;
   private final Ranker ranker;
 
   /** Rotates each site's servers, which spreads viewers over them. */
   private int queryCount;
 
-  DescriptorServers(Ranker ranker) {
+  DescriptorServers(MemberTables tables, Ranker ranker) {
+    members = tables.members;
+    sessions = tables.sessions;
+    supplies = tables.supplies;
+    paths = tables.paths;
+    reputations = tables.reputations;
+    availability = tables.availability;
     this.ranker = ranker;
   }
 
   /** Returns the servers for the ranker's current request: those of {@code family} first. */
   List<ServerAddress> listServers(
-      ServerIndex.Site[] sites, AddressFamily family, boolean includesDrained, long nowMs) {
+      ServerIndex.TitleSites titleSites,
+      AddressFamily family,
+      boolean includesDrained,
+      long nowMs) {
+    ServerIndex.Site[] sites = titleSites.streamSites().toArray(ServerIndex.Site[]::new);
     // Records are removed one by one, and the account service keeps the last non-empty answer.
     if (!includesDrained && !hasRecentHolder(sites, nowMs)) {
       return List.of();
@@ -55,10 +76,10 @@ final class DescriptorServers {
    */
   private List<ServerAddress> listFamily(
       ServerIndex.Site[] sites, AddressFamily family, boolean includesDrained, long nowMs) {
-    List<Member> accepting = new ArrayList<>();
-    List<Member> refusing = new ArrayList<>();
-    List<Member> silent = new ArrayList<>();
-    List<List<Member>> holdersBySite =
+    List<Integer> accepting = new ArrayList<>();
+    List<Integer> refusing = new ArrayList<>();
+    List<Integer> silent = new ArrayList<>();
+    List<List<Integer>> holdersBySite =
         Arrays.stream(sites)
             .map(site -> listHolders(site, family, includesDrained))
             .filter(holders -> !holders.isEmpty())
@@ -67,16 +88,18 @@ final class DescriptorServers {
     for (int round = 0;
         round < roundCount && accepting.size() < Limits.MAX_DESCRIPTOR_SERVER_COUNT;
         round++) {
-      for (List<Member> holders : holdersBySite) {
+      for (List<Integer> holders : holdersBySite) {
         roundCount = Math.max(roundCount, holders.size());
         if (round >= holders.size()) {
           continue;
         }
-        Member server = holders.get(Math.floorMod((long) queryCount + round, holders.size()));
-        if (!server.isListable(nowMs) || nowMs >= server.supply.overdueMs) {
+        int server = holders.get(Math.floorMod((long) queryCount + round, holders.size()));
+        if (!availability.isListable(server, nowMs) || supplies.isOverdue(server, nowMs)) {
           silent.add(server);
         } else {
-          (server.supply.loadPercent < 100 && !server.isBackedOff(nowMs) ? accepting : refusing)
+          (supplies.getLoadPercent(server) < 100 && !reputations.isBackedOff(server, nowMs)
+                  ? accepting
+                  : refusing)
               .add(server);
         }
       }
@@ -87,28 +110,30 @@ final class DescriptorServers {
         .limit(Limits.MAX_DESCRIPTOR_SERVER_COUNT)
         .map(server ->
             new ServerAddress(
-                server.peerId,
-                Objects.requireNonNull(server.findEndpoint(family)),
-                server.path.getKeyFingerprint()))
+                members.getPeerId(server),
+                supplies.getEndpoint(server, family),
+                paths.findKeyFingerprint(server)))
         .toList();
   }
 
   private boolean hasRecentHolder(ServerIndex.Site[] sites, long nowMs) {
     return Arrays.stream(sites)
-        .flatMap(site -> site.servers.stream())
+        .flatMapToInt(ServerIndex.Site::streamServers)
         .anyMatch(server ->
-            nowMs < server.session.lastExchangeMs + MAX_COMMON_SILENCE_MS
+            nowMs < sessions.getLastExchangeMs(server) + MAX_COMMON_SILENCE_MS
                 && isHolder(server, false));
   }
 
-  private boolean isHolder(Member server, boolean includesDrained) {
+  private boolean isHolder(int server, boolean includesDrained) {
     return ranker.findEndPiece(server) != 0 && (includesDrained || !ranker.isExcluded(server));
   }
 
-  private List<Member> listHolders(
+  private List<Integer> listHolders(
       ServerIndex.Site site, AddressFamily family, boolean includesDrained) {
-    return site.servers.stream()
-        .filter(server -> server.isReachableFrom(family) && isHolder(server, includesDrained))
+    return site.streamServers()
+        .filter(
+            server -> supplies.isReachableFrom(server, family) && isHolder(server, includesDrained))
+        .boxed()
         .toList();
   }
 }

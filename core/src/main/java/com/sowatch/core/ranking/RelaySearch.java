@@ -1,236 +1,148 @@
 package com.sowatch.core.ranking;
 
+import static com.sowatch.core.flat.Rows.NONE;
+
 import com.sowatch.alto.CostScale;
 import com.sowatch.core.index.HolderIndex;
+import com.sowatch.core.index.Indexes;
 import com.sowatch.core.index.Locator;
 import com.sowatch.core.index.RelayIndex;
-import com.sowatch.core.index.Swarm;
-import com.sowatch.core.index.SwarmRegistry;
+import com.sowatch.core.lease.Availability;
+import com.sowatch.core.lease.Claims;
 import com.sowatch.core.lease.RelayWindows;
-import com.sowatch.core.member.Member;
+import com.sowatch.core.lease.Windows;
+import com.sowatch.core.member.Members;
 import com.sowatch.core.reachability.PairRules;
-import com.sowatch.protocol.Demand;
-import com.sowatch.protocol.Reachability;
-import com.sowatch.protocol.Relay;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import com.sowatch.core.reachability.Relays;
+import com.sowatch.core.state.MemberTables;
+import org.agrona.collections.IntArrayList;
 
 /**
- * Finds holders that the viewer of the {@link Ranker}'s request cannot connect to, and open peers
- * that can forward their bytes. A relay is in the ISP of one end, so it adds no crossing. The
- * search runs only when no near holder connects directly, and reads a bounded number of holders and
- * relays. See journal/relays.md.
+ * Finds open peers that can forward the bytes of a holder that the viewer of the {@link Ranker}'s
+ * request cannot connect to. A relay is in the ISP of one end, so it adds no crossing. A search
+ * takes the nearest relay whose window is timely and complete, or else the best of a bounded
+ * number. See journal/relays.md.
  */
-public final class RelaySearch {
+public final class RelaySearch implements HolderIndex.Visitor {
   /** What a second slot, on a peer that other viewers depend on, adds to a source's score. */
   public static final float RELAY_PRICE = 0.4f;
 
-  private static final int MAX_HOLDER_COUNT = 3;
   private static final int MAX_RELAY_COUNT = 12;
 
   /** Above the score of any relay in a suitable ISP. A finite limit bounds an index's search. */
   private static final float MAX_RELAY_SCORE = 2 * CostScale.MAX_SCORE;
 
-  private final Ranker ranker;
+  private final Members members;
+  private final Relays relays;
   private final PairRules pairRules;
+  private final Claims claims;
+  private final Availability availability;
+  private final RelayWindows relayWindows;
   private final Locator locator;
-  private final SwarmRegistry swarms;
-  private final HolderVisitor holders = new HolderVisitor();
-  private final RelayVisitor relays = new RelayVisitor();
-  private Member viewer = new Member(0, 0);
-  private boolean isEnabled;
-  private long nowMs;
+  private final RelayIndex index;
+  private final Ranker ranker;
+  private final WindowPlanner windows;
+  private final IntArrayList staleRelays = new IntArrayList();
 
-  RelaySearch(Ranker ranker, PairRules pairRules, Locator locator, SwarmRegistry swarms) {
+  // The search in progress.
+  private int source;
+  private int ispId;
+  private int relayCount;
+  private int bestRelay;
+  private float bestPrice;
+
+  RelaySearch(MemberTables tables, Indexes indexes, Ranker ranker) {
+    members = tables.members;
+    relays = tables.relays;
+    pairRules = tables.pairRules;
+    claims = tables.claims;
+    availability = tables.availability;
+    relayWindows = tables.relayWindows;
+    locator = indexes.locator();
+    index = indexes.swarms().getRelayIndex();
     this.ranker = ranker;
-    this.pairRules = pairRules;
-    this.locator = locator;
-    this.swarms = swarms;
+    windows = ranker.getWindowPlanner();
   }
 
-  void beginRequest(Member newViewer, Demand demand, long newNowMs) {
-    viewer = newViewer;
-    nowMs = newNowMs;
-    isEnabled =
-        pairRules.canUseRelay(viewer)
-            && !viewer.cache.isCopier
-            && !demand.isUrgent()
-            && demand.getMaxListSize() <= Relay.MAX_LIST_SIZE
-            && !swarms.relays.isEmpty(viewer.family);
-  }
-
-  /** Finds nothing more for this request, whose list has no room for another relay. */
-  public void disable() {
-    isEnabled = false;
-  }
-
-  boolean isEnabled() {
-    return isEnabled;
-  }
-
-  /** Returns whether {@code relay} may go on forwarding from {@code source} to the viewer. */
-  boolean isRenewable(Member source, Member relay) {
-    return pairRules.canUseRelay(viewer)
-        && pairRules.canUseRelay(source)
-        && relay.relay.slotCount > 0
-        && relay.path.reachability == Reachability.OPEN
-        && ranker.isAllowed(relay);
-  }
-
-  /** Returns a relay that shares the sought window with {@code source}, or null. */
-  public @Nullable Member findRelay(Member source) {
-    if (!isEnabled
-        || source.isServer
-        || !pairRules.canSendRelayNotice(source)
-        || !ranker.isAllowed(source)) {
-      return null;
+  /**
+   * Returns a relay that shares the sought window with {@code holder}, or {@link
+   * com.sowatch.core.flat.Rows#NONE}.
+   */
+  public int findRelay(int holder) {
+    if (!ranker.allowsRelay()
+        || members.isServer(holder)
+        || !pairRules.canSendRelayNotice(holder)
+        || !ranker.isAllowed(holder)) {
+      return NONE;
     }
-    Member relay = relays.search(viewer, source);
-    return relay != null || locator.findIspName(source).equals(locator.findIspName(viewer))
+    int relay = searchIsp(ranker.getViewer(), holder);
+    return relay != NONE || locator.findIspId(holder) == locator.findIspId(ranker.getViewer())
         ? relay
-        : relays.search(source, source);
+        : searchIsp(holder, holder);
   }
 
   /**
    * Returns whether the viewer's ISP has a relay with time for a piece, for a source yet unknown.
    */
   public boolean hasFreeRelay() {
-    return isEnabled && relays.search(viewer, null) != null;
+    return ranker.allowsRelay() && searchIsp(ranker.getViewer(), NONE) != NONE;
   }
 
-  /** Returns whether the viewer could be given the dormant {@code peer} through a relay. */
-  public boolean isWorthWaking(Member peer) {
-    return pairRules.canUseRelay(peer)
-        && peer.cache.reachability != Reachability.UDP_BLOCKED
-        && ranker.isAllowedOnceAwake(peer);
+  @Override
+  public float scoreRange(int group, int endPiece) {
+    return locator.getIspId(group) == ispId ? ranker.scoreGroup(group) : MAX_RELAY_SCORE;
   }
 
-  /**
-   * Offers the ranker the free holders that need a relay and have one.
-   *
-   * @param includesFailedPairs whether to search the classes that the viewer connects to as well
-   */
-  void searchHolders(Swarm swarm, Demand demand, boolean includesFailedPairs) {
-    holders.holderCount = 0;
-    Reachability viewerClass = viewer.path.getViewerClass(nowMs);
-    for (Reachability sourceClass : Ranker.SOURCE_CLASSES) {
-      HolderIndex index = swarm.findHolders(viewer.family, sourceClass, false);
-      if (index != null && (includesFailedPairs || !pairRules.canPair(viewerClass, sourceClass))) {
-        index.search(
-            viewer.location.localityKey, demand.firstPiece(), demand.getEndPiece(), holders);
-      }
-    }
+  @Override
+  public float getScoreLimit() {
+    return bestPrice > 0 && relayCount < MAX_RELAY_COUNT ? MAX_RELAY_SCORE : 0;
   }
 
-  private final class HolderVisitor implements HolderIndex.Visitor {
-    private int holderCount;
-
-    @Override
-    public float scoreRange(HolderIndex.Entry entry, int location, int endPiece) {
-      return ranker.scoreGroup(locator.getGroup(location, entry))
-          + ranker.scoreLead(endPiece)
-          + RELAY_PRICE;
-    }
-
-    @Override
-    public float getScoreLimit() {
-      return holderCount < MAX_HOLDER_COUNT ? ranker.getScoreLimit() : 0;
-    }
-
-    @Override
-    public boolean visitRange(HolderIndex.Entry entry, float score) {
-      Member holder = entry.holder;
-      WindowPlanner windows = ranker.getWindowPlanner();
-      if (ranker.isFreeHolder(holder)
-          && pairRules.canSendRelayNotice(holder)
-          && !pairRules.canConnect(viewer, holder, nowMs)
-          && windows.findWindow(holder) != null) {
-        holderCount++;
-        Member relay = findRelay(holder);
-        if (relay != null) {
-          windows.setRelay(relay);
-          ranker.offerPeer(holder, score + Ranker.scoreLoad(holder) + windows.priceWindow(holder));
-          windows.setRelay(null);
-        }
-      }
+  @Override
+  public boolean visitRange(int relay, float score) {
+    long nowMs = ranker.getNowMs();
+    if (!availability.isListable(relay, nowMs) || relays.isSuspended(relay, nowMs)) {
+      staleRelays.addInt(relay);
       return true;
     }
+    relayCount++;
+    if (relay != source
+        && availability.hasFreeSlot(relay)
+        && ranker.isEligible(relay)
+        && !claims.isKeptFrom(relay, ranker.getViewer(), nowMs)) {
+      float price = priceRelay(relay);
+      if (price < bestPrice) {
+        bestRelay = relay;
+        bestPrice = price;
+      }
+    }
+    return true;
   }
 
-  /**
-   * Takes the nearest relay whose window is timely and complete, or else the best that it meets.
-   */
-  private final class RelayVisitor implements HolderIndex.Visitor {
-    private final List<Member> staleRelays = new ArrayList<>();
-    private @Nullable Member source;
-    private String ispName = "";
-    private int relayCount;
-    private @Nullable Member bestRelay;
-    private float bestPrice;
-
-    /** Searches the ISP of {@code end}. */
-    @Nullable Member search(Member end, @Nullable Member newSource) {
-      source = newSource;
-      ispName = locator.findIspName(end);
-      relayCount = 0;
-      bestRelay = null;
-      bestPrice = Float.POSITIVE_INFINITY;
-      swarms.relays.search(viewer.family, end.location.localityKey, this);
-      staleRelays.forEach(RelayIndex::removePeer);
-      staleRelays.clear();
-      return bestRelay;
+  /** Searches the ISP of {@code end}. */
+  private int searchIsp(int end, int newSource) {
+    source = newSource;
+    ispId = locator.findIspId(end);
+    relayCount = 0;
+    bestRelay = NONE;
+    bestPrice = Float.POSITIVE_INFINITY;
+    index.search(members.getFamily(ranker.getViewer()), locator.findLocalityKey(end), this);
+    for (int i = 0; i < staleRelays.size(); i++) {
+      index.removePeer(staleRelays.getInt(i));
     }
+    staleRelays.clear();
+    return bestRelay;
+  }
 
-    @Override
-    public float scoreRange(HolderIndex.Entry entry, int location, int endPiece) {
-      int group = locator.getGroup(location, entry);
-      return locator.getTopology().getIspName(group).equals(ispName)
-          ? ranker.scoreGroup(group)
-          : MAX_RELAY_SCORE;
+  private float priceRelay(int relay) {
+    if (source == NONE) {
+      long freeCells = relayWindows.findFreeCells(relay, relay);
+      return Windows.findRuns(freeCells, windows.countCells(relay, 1)) != 0
+          ? 0
+          : Float.POSITIVE_INFINITY;
     }
-
-    @Override
-    public float getScoreLimit() {
-      return bestPrice > 0 && relayCount < MAX_RELAY_COUNT ? MAX_RELAY_SCORE : 0;
-    }
-
-    @Override
-    public boolean visitRange(HolderIndex.Entry entry, float score) {
-      Member relay = entry.holder;
-      if (!relay.isListable(nowMs) || relay.relay.isSuspended(nowMs)) {
-        staleRelays.add(relay);
-        return true;
-      }
-      relayCount++;
-      if (relay != source
-          && relay.hasFreeSlot()
-          && ranker.isEligible(relay)
-          && !relay.isKeptFrom(viewer, nowMs)) {
-        float price = priceRelay(relay);
-        if (price < bestPrice) {
-          bestRelay = relay;
-          bestPrice = price;
-        }
-      }
-      return true;
-    }
-
-    private float priceRelay(Member relay) {
-      WindowPlanner windows = ranker.getWindowPlanner();
-      if (source == null) {
-        long freeCells = RelayWindows.findFreeCells(relay, relay);
-        return WindowPlanner.findRuns(freeCells, windows.countCells(relay, 1)) != 0
-            ? 0
-            : Float.POSITIVE_INFINITY;
-      }
-      if (!pairRules.canConnect(source, relay, nowMs)) {
-        return Float.POSITIVE_INFINITY;
-      }
-      windows.setRelay(relay);
-      float price = windows.priceWindow(source);
-      windows.setRelay(null);
-      return price;
-    }
+    return pairRules.canConnect(source, relay, ranker.getNowMs())
+        ? windows.priceRelayedWindow(source, relay)
+        : Float.POSITIVE_INFINITY;
   }
 }

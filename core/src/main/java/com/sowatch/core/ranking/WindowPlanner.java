@@ -1,18 +1,23 @@
 package com.sowatch.core.ranking;
 
+import static com.sowatch.core.flat.Rows.NONE;
 import static com.sowatch.protocol.LeaseWindow.CELLS_PER_FRAME;
 import static com.sowatch.protocol.LeaseWindow.CELL_MS;
 import static com.sowatch.protocol.LeaseWindow.FRAME_MS;
 
-import com.sowatch.core.lease.Lease;
+import com.sowatch.core.lease.Leases;
 import com.sowatch.core.lease.RelayWindows;
-import com.sowatch.core.member.Member;
+import com.sowatch.core.lease.SlotAccounts;
+import com.sowatch.core.lease.Windows;
+import com.sowatch.core.member.Holdings;
+import com.sowatch.core.member.Members;
 import com.sowatch.core.member.PieceRanges;
+import com.sowatch.core.member.Supplies;
+import com.sowatch.core.state.MemberTables;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.LeaseWindow;
-import com.sowatch.protocol.SlotTime;
-import java.util.List;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,21 +45,40 @@ public final class WindowPlanner {
   /** What a second hop adds to the round trips before a first byte. */
   private static final int RELAY_SETUP_MS = 25;
 
-  /** The price of a source that supplies none of the wanted pieces, or that needs a bridge. */
+  /** The price of a source that supplies none of the requested pieces, or that needs a bridge. */
   private static final float PARTIAL_PRICE = 0.2f;
 
   private static final float LATE_PRICE = 0.1f;
 
+  private final Members members;
+  private final Holdings holdings;
+  private final Supplies supplies;
+  private final SlotAccounts slots;
+  private final Leases leases;
+  private final RelayWindows relayWindows;
   private Demand demand = new Demand(0, 0, 0, 1, 0, false, false);
   private @Nullable Cadence cadence;
   private long nowMs;
 
   // The window being sought.
-  private int wantedCount;
+  private int requestedCount;
   private int minCount;
   private int startMs;
   private boolean isStartRequired;
-  private @Nullable Member relay;
+
+  /**
+   * While not {@link com.sowatch.core.flat.Rows#NONE}, windows on any source are sought through it.
+   */
+  private int relay;
+
+  WindowPlanner(MemberTables tables) {
+    members = tables.members;
+    holdings = tables.holdings;
+    supplies = tables.supplies;
+    slots = tables.slots;
+    leases = tables.leases;
+    relayWindows = tables.relayWindows;
+  }
 
   void beginRequest(Demand newDemand, long newNowMs) {
     demand = newDemand;
@@ -65,17 +89,28 @@ public final class WindowPlanner {
 
   /** Sets the window that {@link #findWindow} looks for. */
   public void seekWindow(int pieceCount, int minPieceCount, int inMs, boolean isRequired) {
-    wantedCount = pieceCount;
+    requestedCount = pieceCount;
     minCount = minPieceCount;
     startMs = inMs;
     isStartRequired = isRequired;
   }
 
   /**
-   * Until the next call, windows on any source are sought through {@code newRelay}, if not null.
+   * As {@link #findWindow}, through the relay {@code via} unless that is {@link
+   * com.sowatch.core.flat.Rows#NONE}.
    */
-  public void setRelay(@Nullable Member newRelay) {
-    relay = newRelay;
+  public @Nullable LeaseWindow findRelayedWindow(int source, int via) {
+    relay = via;
+    LeaseWindow window = findWindow(source);
+    relay = NONE;
+    return window;
+  }
+
+  float priceRelayedWindow(int source, int via) {
+    relay = via;
+    float price = priceWindow(source);
+    relay = NONE;
+    return price;
   }
 
   /** Returns the capacity that playback needs. */
@@ -94,33 +129,33 @@ public final class WindowPlanner {
   }
 
   /** Returns the time of one transfer from {@code source}; 0 if it must be a whole slot. */
-  private int getTransferMs(Member source, @Nullable Member via) {
-    int rate = source.supply.slotKilobitsPerSecond;
-    rate = via == null ? rate : Math.min(rate, via.supply.slotKilobitsPerSecond);
+  private int getTransferMs(int source, int via) {
+    int rate = supplies.getSlotKilobitsPerSecond(source);
+    rate = via == NONE ? rate : Math.min(rate, supplies.getSlotKilobitsPerSecond(via));
     if (cadence == null || rate == 0) {
       return 0;
     }
     long uplinkMs = 8L * cadence.pieceBytes() / rate;
-    int setupMs = cadence.setupMs() + (via == null ? 0 : RELAY_SETUP_MS);
+    int setupMs = cadence.setupMs() + (via == NONE ? 0 : RELAY_SETUP_MS);
     return (int) Math.min(FRAME_MS, Math.max(uplinkMs, cadence.downlinkMs()) + setupMs);
   }
 
-  private int getTransferMs(Member source) {
+  private int findTransferMs(int source) {
     return getTransferMs(source, relay);
   }
 
-  public int getTransferMs(Lease lease) {
-    return getTransferMs(lease.source, lease.findRelay());
+  public int getTransferMs(int lease) {
+    return getTransferMs(leases.getSource(lease), leases.findRelay(lease));
   }
 
-  public int countPieces(Lease lease) {
-    return countPieces(getTransferMs(lease), lease.window);
+  public int countPieces(int lease) {
+    return countPieces(getTransferMs(lease), leases.getWindow(lease));
   }
 
-  public int countPieces(List<Lease> leases) {
+  public int countPieces(IntArrayList list) {
     int count = 0;
-    for (int i = 0; i < leases.size(); i++) {
-      count += countPieces(leases.get(i));
+    for (int i = 0; i < list.size(); i++) {
+      count += countPieces(list.getInt(i));
     }
     return count;
   }
@@ -135,11 +170,11 @@ public final class WindowPlanner {
   }
 
   /** Returns the cells that {@code pieceCount} transfers from {@code source} take. */
-  public int countCells(Member source, int pieceCount) {
-    return countCells(getTransferMs(source), pieceCount);
+  public int countCells(int source, int pieceCount) {
+    return countTransferCells(findTransferMs(source), pieceCount);
   }
 
-  private int countCells(int transferMs, int pieceCount) {
+  private int countTransferCells(int transferMs, int pieceCount) {
     if (cadence == null || transferMs == 0) {
       return CELLS_PER_FRAME;
     }
@@ -148,8 +183,8 @@ public final class WindowPlanner {
   }
 
   /** Returns the cells that one such piece takes for a viewer with the fastest path. */
-  public int countMinCells(Member source) {
-    int rate = source.supply.slotKilobitsPerSecond;
+  public int countMinCells(int source) {
+    int rate = supplies.getSlotKilobitsPerSecond(source);
     if (cadence == null || rate == 0) {
       return CELLS_PER_FRAME;
     }
@@ -159,12 +194,12 @@ public final class WindowPlanner {
   }
 
   /** Returns the cells that the sought window would take of {@code source}. */
-  int countWantedCells(Member source) {
-    return countCells(source, wantedCount);
+  int countRequestedCells(int source) {
+    return countCells(source, requestedCount);
   }
 
-  /** Returns the pieces of the next frame that {@code leases} cannot start in time, or null. */
-  public @Nullable Gap findGap(List<Lease> leases, boolean isRepair) {
+  /** Returns the pieces of the next frame that {@code list} cannot start in time, or null. */
+  public @Nullable Gap findGap(IntArrayList list, boolean isRepair) {
     if (cadence == null) {
       return null;
     }
@@ -174,8 +209,8 @@ public final class WindowPlanner {
     for (int index = 0; index < checkedCount; index++) {
       int dueMs = cadence.startMs() + index * cadence.intervalMs();
       int startCount = 0;
-      for (int i = 0; i < leases.size(); i++) {
-        startCount += countStarts(leases.get(i), dueMs + Cadence.START_TOLERANCE_MS, isRepair);
+      for (int i = 0; i < list.size(); i++) {
+        startCount += countStarts(list.getInt(i), dueMs + Cadence.START_TOLERANCE_MS, isRepair);
       }
       firstMs = missingCount == 0 ? dueMs : firstMs;
       missingCount = Math.max(missingCount, index + 1 - startCount);
@@ -184,18 +219,19 @@ public final class WindowPlanner {
   }
 
   /** Returns how many transfers {@code lease} can start within {@code durationMs}. */
-  private int countStarts(Lease lease, int durationMs, boolean isRepair) {
+  private int countStarts(int lease, int durationMs, boolean isRepair) {
     int transferMs = getTransferMs(lease);
-    if (transferMs == 0 || lease.window.isWhole()) {
+    LeaseWindow window = leases.getWindow(lease);
+    if (transferMs == 0 || window.isWhole()) {
       return transferMs == 0 ? MAX_CHECKED_PIECE_COUNT : 1 + durationMs / transferMs;
     }
-    long sourceMs = nowMs + lease.source.supply.clockOffsetMs;
-    int remainingMs = lease.window.getRemainingMs(sourceMs);
-    if (isRepair && lease.window.getAgeMs(sourceMs) > 0) {
+    long sourceMs = supplies.toSourceMs(leases.getSource(lease), nowMs);
+    int remainingMs = window.getRemainingMs(sourceMs);
+    if (isRepair && window.getAgeMs(sourceMs) > 0) {
       remainingMs = Math.max(0, remainingMs - REPAIR_MARGIN_MS);
     }
     int count = Math.min(remainingMs / transferMs, 1 + durationMs / transferMs);
-    int openMs = durationMs - (FRAME_MS - lease.window.getAgeMs(sourceMs));
+    int openMs = durationMs - (FRAME_MS - window.getAgeMs(sourceMs));
     if (openMs >= 0) {
       int pieceCount = countPieces(lease);
       count += openMs / FRAME_MS * pieceCount;
@@ -205,37 +241,38 @@ public final class WindowPlanner {
   }
 
   /** Returns what the sought window costs on {@code source}; infinity if it has no room. */
-  float priceWindow(Member source) {
+  public float priceWindow(int source) {
     LeaseWindow window = findWindow(source);
     if (window == null) {
       return Float.POSITIVE_INFINITY;
     }
     float missingShare =
-        Math.max(0, 1 - (float) countPieces(getTransferMs(source), window) / wantedCount);
+        Math.max(0, 1 - (float) countPieces(findTransferMs(source), window) / requestedCount);
     boolean isTimely =
         window.isWhole() || (findTimelyCells(source) >>> window.firstCell() & 1) == 1;
     return window.isWhole() ? 0 : PARTIAL_PRICE * missingShare + (isTimely ? 0 : LATE_PRICE);
   }
 
   /** Returns the best free window of {@code source} for what is sought, or null. */
-  public @Nullable LeaseWindow findWindow(Member source) {
+  public @Nullable LeaseWindow findWindow(int source) {
     long freeCells =
-        source.findFreeCells() & (relay == null ? -1L : RelayWindows.findFreeCells(source, relay));
+        slots.findFreeCells(source)
+            & (relay == NONE ? -1L : relayWindows.findFreeCells(source, relay));
     boolean isWholeOnly = isJustAhead(source);
-    int cellCount = countCells(source, wantedCount);
+    int cellCount = countCells(source, requestedCount);
     if (freeCells == -1L && (cellCount == CELLS_PER_FRAME || isWholeOnly || demand.isUrgent())) {
       return LeaseWindow.WHOLE;
     }
-    if (isWholeOnly || cadence == null || getTransferMs(source) == 0) {
+    if (isWholeOnly || cadence == null || findTransferMs(source) == 0) {
       return null;
     }
     int freeMs = Math.min(Long.bitCount(freeCells), MAX_WINDOW_CELL_COUNT) * CELL_MS;
-    int maxCount = Math.min(wantedCount, (freeMs - cadence.guardMs()) / getTransferMs(source));
+    int maxCount = Math.min(requestedCount, (freeMs - cadence.guardMs()) / findTransferMs(source));
     long timelyCells = findTimelyCells(source);
     // Steps grow with the count, which only tiny pieces make large.
     for (int count = maxCount; count >= minCount; count -= 1 + count / 8) {
       cellCount = countCells(source, count);
-      long firstCells = findRuns(freeCells, cellCount);
+      long firstCells = Windows.findRuns(freeCells, cellCount);
       if (isStartRequired || (firstCells & timelyCells) != 0) {
         firstCells &= timelyCells;
       }
@@ -247,65 +284,54 @@ public final class WindowPlanner {
   }
 
   /** Adds the current cell to a window that the viewer is already waiting for. */
-  private LeaseWindow openNow(LeaseWindow window, Member source, long freeCells) {
+  private LeaseWindow openNow(LeaseWindow window, int source, long freeCells) {
     int currentCell = findLatestCell(source, -CELL_MS);
     boolean isExtended =
         startMs == 0
             && window.firstCell() == findLatestCell(source, 0)
             && (freeCells >>> currentCell & 1) == 1;
-    return isExtended ? new LeaseWindow(currentCell, window.cellCount() + 1) : window;
+    return isExtended ? Windows.getWindow(currentCell, window.cellCount() + 1) : window;
   }
 
   /** Returns the part of the lease's window that {@code pieceCount} pieces need. */
-  public LeaseWindow narrowWindow(Lease lease, int pieceCount) {
-    int cellCount = countCells(getTransferMs(lease), pieceCount);
+  public LeaseWindow narrowWindow(int lease, int pieceCount) {
+    LeaseWindow window = leases.getWindow(lease);
+    int cellCount = countTransferCells(getTransferMs(lease), pieceCount);
     if (countPieces(lease) <= pieceCount
-        || cellCount >= lease.window.cellCount()
-        || isJustAhead(lease.source)) {
-      return lease.window;
+        || cellCount >= window.cellCount()
+        || isJustAhead(leases.getSource(lease))) {
+      return window;
     }
     int firstCell =
-        lease.window.isWhole()
-            ? findLatestCell(lease.source, getStartMs())
-            : lease.window.firstCell();
-    return new LeaseWindow(firstCell, cellCount);
-  }
-
-  /** Returns the cells at which {@code cells} has {@code length} in a row. */
-  public static long findRuns(long cells, int length) {
-    long firstCells = cells;
-    for (int covered = 1; covered < length; ) {
-      int step = Math.min(covered, length - covered);
-      firstCells &= Long.rotateRight(firstCells, step);
-      covered += step;
-    }
-    return firstCells;
+        window.isWhole()
+            ? findLatestCell(leases.getSource(lease), getStartMs())
+            : window.firstCell();
+    return Windows.getWindow(firstCell, cellCount);
   }
 
   /**
    * Prefers the fewest concurrent uploads, then a start next to another window, which leaves the
    * longest free run, then the latest start, which buffers least.
    */
-  private LeaseWindow positionWindow(Member source, long firstCells, int cellCount) {
-    SlotTime leased = source.account.getEndpointLeasedTime();
+  private LeaseWindow positionWindow(int source, long firstCells, int cellCount) {
     long runs = 0;
-    for (int level = leased.getMinCount(); (runs & firstCells) == 0; level++) {
-      runs = findRuns(~leased.findCellsAbove(level), cellCount);
+    for (int level = slots.getMinEndpointLeaseCount(source); (runs & firstCells) == 0; level++) {
+      runs = Windows.findRuns(~slots.findEndpointCellsAbove(source, level), cellCount);
     }
-    runs &= findRuns(source.findFreeCells(), cellCount);
-    if (relay != null) {
+    runs &= Windows.findRuns(slots.findFreeCells(source), cellCount);
+    if (relay != NONE) {
       // Relays are the scarcer kind, so their free runs are kept long.
-      runs = findRuns(RelayWindows.findFreeCells(source, relay), cellCount);
+      runs = Windows.findRuns(relayWindows.findFreeCells(source, relay), cellCount);
     }
     long edges = firstCells & runs & ~(Long.rotateLeft(runs, 1) & Long.rotateRight(runs, 1));
     long candidates = edges != 0 ? edges : firstCells & runs;
     int latestCell = findLatestCell(source, startMs);
     int distance = Long.numberOfLeadingZeros(Long.rotateRight(candidates, latestCell + 1));
-    return new LeaseWindow(Math.floorMod(latestCell - distance, CELLS_PER_FRAME), cellCount);
+    return Windows.getWindow(Math.floorMod(latestCell - distance, CELLS_PER_FRAME), cellCount);
   }
 
   /** Returns the cells at which the sought window opens in time. */
-  private long findTimelyCells(Member source) {
+  private long findTimelyCells(int source) {
     if (startMs >= FRAME_MS - 2 * CELL_MS) {
       return -1L;
     }
@@ -315,26 +341,27 @@ public final class WindowPlanner {
   }
 
   /** Returns the first cell that begins after {@code delayMs}. */
-  private int findLatestCell(Member source, int delayMs) {
-    return LeaseWindow.findCell(nowMs + source.supply.clockOffsetMs + delayMs + CELL_MS);
+  private int findLatestCell(int source, int delayMs) {
+    return LeaseWindow.findCell(supplies.toSourceMs(source, nowMs) + delayMs + CELL_MS);
   }
 
   /** Such a source may get a piece only after the window in which the viewer needs it. */
-  private boolean isJustAhead(Member source) {
+  private boolean isJustAhead(int source) {
     return cadence != null
-        && source.watchedTitleId == demand.titleId()
+        && members.getWatchedTitleId(source) == demand.titleId()
         && findSourceLeadMs(source) < FRAME_MS + REPORT_DELAY_MS;
   }
 
   /**
    * Returns the lead that keeps the viewer ahead of the start of the peer's range, if that moves.
    */
-  public int findEvictionLeadMs(Member peer) {
+  public int findEvictionLeadMs(int peer) {
     if (cadence == null) {
       return 0;
     }
     int startPiece = demand.firstPiece();
-    for (long range : peer.record.ranges) {
+    for (int i = 0; i < holdings.getRangeCount(peer); i++) {
+      long range = holdings.getRange(peer, i);
       if (PieceRanges.getTitleId(range) == demand.titleId()
           && PieceRanges.getStart(range) <= demand.firstPiece()) {
         startPiece = PieceRanges.getStart(range);
@@ -348,9 +375,9 @@ public final class WindowPlanner {
   }
 
   /** Returns the time until the viewer needs the first piece that {@code source} lacks. */
-  public long findSourceLeadMs(Member source) {
+  public long findSourceLeadMs(int source) {
     int pieceCount =
-        source.findEndPiece(demand.titleId(), demand.firstPiece()) - demand.firstPiece();
+        holdings.findEndPiece(source, demand.titleId(), demand.firstPiece()) - demand.firstPiece();
     return cadence == null ? 0 : cadence.startMs() + (long) pieceCount * cadence.intervalMs();
   }
 }

@@ -1,14 +1,23 @@
 package com.sowatch.core.reachability;
 
-import com.sowatch.core.member.Member;
+import com.sowatch.core.flat.FlagColumn;
+import com.sowatch.core.flat.IntColumn;
+import com.sowatch.core.flat.RowLayout;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.flat.SparseColumn;
+import com.sowatch.core.flat.TimeColumn;
+import com.sowatch.core.member.MemberLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * The public addresses from which no path to one source opened. A failure is a property of two
+ * The public addresses from which no path to a source opened. A failure is a property of two
  * routers, so it also holds for the viewer's next process and for its neighbours.
  */
 public final class FailedPairs {
+  /** An attempt that a change of mapping interrupted has been reported by then. */
+  public static final int MAX_ATTEMPT_MS = 4_000;
+
   /**
    * One more unexpired failure excludes the source for all addresses, so that none is forgotten.
    */
@@ -20,60 +29,65 @@ public final class FailedPairs {
   private static final int DURATION_MS = 600_000;
 
   /** One pair in ten fails by chance, so a source's first failure in a row says nothing of it. */
-  private static final int MIN_ACCUSING_COUNT = 2;
+  private static final int MIN_BLAMED_COUNT = 2;
 
   /** A viewer with more failures in a row is probably their cause. */
   private static final int MAX_VIEWER_FAILURE_COUNT = 3;
 
-  /** An attempt that a change of mapping interrupted has been reported by then. */
-  public static final int MAX_ATTEMPT_MS = 4_000;
-
   private static final int OPEN_SOURCES_ONLY_MS = 120_000;
 
-  // Oldest first.
-  private long[] addressKeys = {};
-  private long[] expiriesMs = {};
+  private static final RowLayout.Segment SEGMENT = MemberLayout.FAILED_PAIRS;
+  private static final FlagColumn HAS_PAIRS = SEGMENT.addFlag();
+  private static final IntColumn VIEWER_FAILURE_COUNT = SEGMENT.addInt(2);
+  private static final TimeColumn OPEN_SOURCES_ONLY_UNTIL_MS = SEGMENT.addTime();
 
-  /** The source's {@link PathState#computeOriginKey} at the failures. */
-  private final long originKey;
+  /** The failures of one source, oldest first. */
+  private static final class Pairs {
+    /** The source's {@link Paths#computeOriginKey} at the failures. */
+    final long originKey;
 
-  private int consecutiveCount;
+    long[] addressKeys = {};
+    long[] expiriesMs = {};
+    int consecutiveCount;
 
-  private FailedPairs(long originKey) {
-    this.originKey = originKey;
+    Pairs(long originKey) {
+      this.originKey = originKey;
+    }
+
+    void addPair(long addressKey, int durationMs, long nowMs) {
+      int start = 0;
+      while (start < expiriesMs.length && expiriesMs[start] <= nowMs) {
+        start++;
+      }
+      boolean isFull = expiriesMs.length - start >= MAX_PAIR_COUNT;
+      start = isFull ? expiriesMs.length : start;
+      addressKeys = Arrays.copyOfRange(addressKeys, start, addressKeys.length + 1);
+      expiriesMs = Arrays.copyOfRange(expiriesMs, start, expiriesMs.length + 1);
+      addressKeys[addressKeys.length - 1] = isFull ? ANY_ADDRESS_KEY : addressKey;
+      expiriesMs[expiriesMs.length - 1] = nowMs + durationMs;
+    }
   }
 
-  /** Records that no path opened, and returns whether that counts against {@code source}. */
-  public static boolean recordFailure(Member viewer, Member source, long nowMs) {
-    if (hasFailed(viewer, source, nowMs)
-        || viewer.path.findPathResetMs(source.path) >= nowMs - MAX_ATTEMPT_MS) {
-      return false;
-    }
-    FailedPairs pairs = source.path.failedPairs;
-    if (pairs == null) {
-      pairs = new FailedPairs(source.path.computeOriginKey());
-      source.path.failedPairs = pairs;
-    }
-    pairs.addPair(viewer.path.addressKey, DURATION_MS, nowMs);
-    if (++viewer.path.viewerFailureCount > MAX_VIEWER_FAILURE_COUNT) {
-      // Its class may be wrong, as with a mapping that depends on the address only.
-      viewer.path.openSourcesOnlyUntilMs = nowMs + OPEN_SOURCES_ONLY_MS;
-      return false;
-    }
-    return ++pairs.consecutiveCount >= MIN_ACCUSING_COUNT;
+  private final Rows rows;
+  private final SparseColumn<Pairs> pairsBySource;
+
+  public FailedPairs(Rows rows) {
+    this.rows = rows;
+    pairsBySource = new SparseColumn<>(rows, HAS_PAIRS);
   }
 
   /** Records that the peer {@code source} has delivered bytes to {@code viewer}. */
-  public static void recordSuccess(Member viewer, Member source) {
-    viewer.path.viewerFailureCount = 0;
-    if (source.path.failedPairs != null) {
-      source.path.failedPairs.consecutiveCount = 0;
+  public void recordSuccess(int viewer, int source) {
+    rows.set(viewer, VIEWER_FAILURE_COUNT, 0);
+    Pairs pairs = pairsBySource.get(source);
+    if (pairs != null) {
+      pairs.consecutiveCount = 0;
     }
   }
 
   /** Returns the source's unexpired pairs in an even number of bytes, which is 0 without any. */
-  public static ByteBuffer encodePairs(Member source, long nowMs) {
-    FailedPairs pairs = source.path.failedPairs;
+  public ByteBuffer encodePairs(int source, long nowMs) {
+    Pairs pairs = pairsBySource.get(source);
     int count = pairs == null ? 0 : pairs.addressKeys.length;
     ByteBuffer value = ByteBuffer.allocate(Long.BYTES + count * (Long.BYTES + Integer.BYTES));
     value.putLong(pairs == null ? 0 : pairs.originKey);
@@ -86,43 +100,54 @@ public final class FailedPairs {
   }
 
   /** Reverses {@link #encodePairs}. */
-  public static void decodePairs(Member source, ByteBuffer value, long nowMs) {
+  public void decodePairs(int source, ByteBuffer value, long nowMs) {
     if (value.hasRemaining()) {
-      var pairs = new FailedPairs(value.getLong());
+      var pairs = new Pairs(value.getLong());
       while (value.hasRemaining()) {
         pairs.addPair(value.getLong(), value.getInt(), nowMs);
       }
-      source.path.failedPairs = pairs;
+      pairsBySource.set(source, pairs);
     }
   }
 
-  /** Returns whether the failures are those of an earlier mapping than that of {@code path}. */
-  boolean isOutdated(PathState path) {
-    return originKey != 0 && originKey != path.computeOriginKey();
-  }
-
-  private void addPair(long addressKey, int durationMs, long nowMs) {
-    int start = 0;
-    while (start < expiriesMs.length && expiriesMs[start] <= nowMs) {
-      start++;
+  /** Records that no path opened, and returns whether that counts against {@code source}. */
+  boolean recordFailure(int viewer, long addressKey, int source, long originKey, long nowMs) {
+    Pairs pairs = pairsBySource.getOrAdd(source, () -> new Pairs(originKey));
+    pairs.addPair(addressKey, DURATION_MS, nowMs);
+    int failureCount = rows.get(viewer, VIEWER_FAILURE_COUNT);
+    if (failureCount == MAX_VIEWER_FAILURE_COUNT) {
+      // Its class may be wrong, as with a mapping that depends on the address only.
+      rows.set(viewer, OPEN_SOURCES_ONLY_UNTIL_MS, nowMs + OPEN_SOURCES_ONLY_MS);
+      return false;
     }
-    boolean isFull = expiriesMs.length - start >= MAX_PAIR_COUNT;
-    start = isFull ? expiriesMs.length : start;
-    addressKeys = Arrays.copyOfRange(addressKeys, start, addressKeys.length + 1);
-    expiriesMs = Arrays.copyOfRange(expiriesMs, start, expiriesMs.length + 1);
-    addressKeys[addressKeys.length - 1] = isFull ? ANY_ADDRESS_KEY : addressKey;
-    expiriesMs[expiriesMs.length - 1] = nowMs + durationMs;
+    rows.set(viewer, VIEWER_FAILURE_COUNT, failureCount + 1);
+    return ++pairs.consecutiveCount >= MIN_BLAMED_COUNT;
   }
 
-  static boolean hasFailed(Member viewer, Member source, long nowMs) {
-    FailedPairs pairs = source.path.failedPairs;
+  boolean hasFailed(long addressKey, int source, long nowMs) {
+    Pairs pairs = pairsBySource.get(source);
     for (int i = 0; pairs != null && i < pairs.addressKeys.length; i++) {
       long key = pairs.addressKeys[i];
-      if ((key == viewer.path.addressKey || key == ANY_ADDRESS_KEY)
-          && nowMs < pairs.expiriesMs[i]) {
+      if ((key == addressKey || key == ANY_ADDRESS_KEY) && nowMs < pairs.expiriesMs[i]) {
         return true;
       }
     }
     return false;
+  }
+
+  boolean needsOpenSource(int viewer, long nowMs) {
+    return nowMs < rows.get(viewer, OPEN_SOURCES_ONLY_UNTIL_MS);
+  }
+
+  void forgetPairs(int source) {
+    pairsBySource.set(source, null);
+  }
+
+  /** Inherited failures may be those of an earlier mapping. */
+  void forgetPairsOfOtherOrigin(int source, long originKey) {
+    Pairs pairs = pairsBySource.get(source);
+    if (pairs != null && pairs.originKey != 0 && pairs.originKey != originKey) {
+      forgetPairs(source);
+    }
   }
 }

@@ -1,24 +1,33 @@
 package com.sowatch.core.reachability;
 
 import com.sowatch.core.Traversal;
-import com.sowatch.core.member.Member;
+import com.sowatch.core.member.Members;
+import com.sowatch.core.member.Supplies;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.PathKind;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Ticket;
-import java.util.Objects;
 
 /** Decides which peers a viewer can connect to, how, and what each class of peer is worth. */
 public final class PairRules {
   /** What a viewer with a choice pays for an open peer, once as many viewers need one as exist. */
   private static final float OPEN_PEER_PRICE = 0.3f;
 
-  private final PathRegistry registry;
+  private final Members members;
+  private final Supplies supplies;
+  private final Paths paths;
+  private final Relays relays;
+  private final FailedPairs failedPairs;
   private Traversal traversal = Traversal.ON;
 
-  public PairRules(PathRegistry registry) {
-    this.registry = registry;
+  public PairRules(
+      Members members, Supplies supplies, Paths paths, Relays relays, FailedPairs failedPairs) {
+    this.members = members;
+    this.supplies = supplies;
+    this.paths = paths;
+    this.relays = relays;
+    this.failedPairs = failedPairs;
   }
 
   public void setTraversal(Traversal newTraversal) {
@@ -35,32 +44,36 @@ public final class PairRules {
   }
 
   /** Returns whether {@code viewer} may get a new lease on the peer {@code source}. */
-  public boolean canConnect(Member viewer, Member source, long nowMs) {
-    return (canPair(viewer.path.getViewerClass(nowMs), source.path.reachability)
+  public boolean canConnect(int viewer, int source, long nowMs) {
+    return (canPair(paths.getViewerClass(viewer, nowMs), paths.getReachability(source))
             || canPairLocally(viewer, source))
-        && !FailedPairs.hasFailed(viewer, source, nowMs);
+        && !failedPairs.hasFailed(paths.getAddressKey(viewer), source, nowMs);
   }
 
   /** Returns whether {@code end} may be the viewer or the source of a relayed path. */
-  public boolean canUseRelay(Member end) {
-    return traversal == Traversal.ON && end.relay.canDial;
+  public boolean canUseRelay(int end) {
+    return traversal == Traversal.ON && relays.canDial(end);
   }
 
   /** Returns whether the shard can tell {@code source} to dial a relay. */
-  public boolean canSendRelayNotice(Member source) {
-    return canUseRelay(source) && source.path.isOriginAddressProved;
+  public boolean canSendRelayNotice(int source) {
+    return canUseRelay(source) && paths.isOriginAddressProved(source);
   }
 
   /** Returns whether a lease may be renewed. Failures with other sources do not end it. */
-  public boolean canStayConnected(Member viewer, Member source) {
+  public boolean canStayConnected(int viewer, int source) {
     Reachability viewerClass =
-        viewer.path.isTcpOnly ? Reachability.UDP_BLOCKED : viewer.path.reported;
-    Reachability sourceClass = source.path.reachability;
-    return canPair(viewerClass, sourceClass) || canPairLocally(viewer, source);
+        paths.isTcpOnly(viewer) ? Reachability.UDP_BLOCKED : paths.getReportedClass(viewer);
+    return canPair(viewerClass, paths.getReachability(source)) || canPairLocally(viewer, source);
   }
 
-  private boolean canPairLocally(Member viewer, Member source) {
-    return traversal != Traversal.OFF && isBehindSameRouter(viewer, source);
+  /** Records that no path opened, and returns whether that counts against {@code source}. */
+  public boolean recordFailure(int viewer, int source, long nowMs) {
+    long addressKey = paths.getAddressKey(viewer);
+    return !failedPairs.hasFailed(addressKey, source, nowMs)
+        && paths.findPathResetMs(viewer, source) < nowMs - FailedPairs.MAX_ATTEMPT_MS
+        && failedPairs.recordFailure(
+            viewer, addressKey, source, paths.computeOriginKey(source), nowMs);
   }
 
   /** Returns what a source's class adds to its score: the loss to the viewers that need it more. */
@@ -69,55 +82,44 @@ public final class PairRules {
       return 0;
     }
     float dependentCount =
-        registry.getViewerCount(Reachability.DEPENDENT_MAPPING)
-            + registry.getViewerCount(Reachability.UDP_BLOCKED);
-    int openCount = Math.max(1, registry.getViewerCount(Reachability.OPEN));
+        paths.getViewerCount(Reachability.DEPENDENT_MAPPING)
+            + paths.getViewerCount(Reachability.UDP_BLOCKED);
+    int openCount = Math.max(1, paths.getViewerCount(Reachability.OPEN));
     return OPEN_PEER_PRICE * Math.min(1, dependentCount / openCount);
   }
 
-  /** A token may attest any address, so the origins must match too. */
-  public static boolean isBehindSameRouter(Member viewer, Member source) {
-    PathState first = viewer.path;
-    PathState second = source.path;
-    return first.addressKey == second.addressKey
-        && first.localEndpoint != null
-        && second.localEndpoint != null
-        && !first.isTcpOnly
-        && !second.isTcpOnly
-        && first.originLow == second.originLow
-        && first.originHigh == second.originHigh;
-  }
-
   /** Tells {@code viewer} how to connect to {@code source}. */
-  public static Assignment createAssignment(
-      Member viewer, Member source, int endPiece, Ticket ticket) {
+  public Assignment createAssignment(int viewer, int source, int endPiece, Ticket ticket) {
     PathKind kind = selectPathKind(viewer, source);
-    Endpoint endpoint = Objects.requireNonNull(source.findEndpoint(viewer.family));
+    Endpoint endpoint = supplies.getEndpoint(source, members.getFamily(viewer));
     return new Assignment(
-        source.peerId,
-        source.isServer,
-        kind == PathKind.TCP ? endpoint : endpoint.withPort(source.path.originPort),
+        members.getPeerId(source),
+        members.isServer(source),
+        kind == PathKind.TCP ? endpoint : endpoint.withPort(paths.getOriginPort(source)),
         endPiece,
         ticket,
         kind,
-        isBehindSameRouter(viewer, source) ? source.path.localEndpoint : null,
-        source.path.keyFingerprint);
+        paths.isBehindSameRouter(viewer, source) ? paths.getLocalEndpoint(source) : null,
+        paths.findKeyFingerprint(source));
   }
 
   /** An open peer behind a NAT may still filter by address, which one tracker cannot test. */
-  boolean needsNotice(Member viewer, Member source) {
+  public boolean needsNotice(int viewer, int source) {
     PathKind kind = selectPathKind(viewer, source);
     return traversal != Traversal.OFF
         && (kind == PathKind.RENDEZVOUS
-            || (kind == PathKind.DIRECT && source.path.localEndpoint != null));
+            || (kind == PathKind.DIRECT && paths.hasLocalEndpoint(source)));
   }
 
-  private static PathKind selectPathKind(Member viewer, Member source) {
-    if (viewer.path.isTcpOnly
-        || source.path.isTcpOnly
-        || source.path.reachability == Reachability.UNKNOWN) {
+  private boolean canPairLocally(int viewer, int source) {
+    return traversal != Traversal.OFF && paths.isBehindSameRouter(viewer, source);
+  }
+
+  private PathKind selectPathKind(int viewer, int source) {
+    Reachability sourceClass = paths.getReachability(source);
+    if (paths.isTcpOnly(viewer) || paths.isTcpOnly(source) || sourceClass == Reachability.UNKNOWN) {
       return PathKind.TCP;
     }
-    return source.path.reachability == Reachability.OPEN ? PathKind.DIRECT : PathKind.RENDEZVOUS;
+    return sourceClass == Reachability.OPEN ? PathKind.DIRECT : PathKind.RENDEZVOUS;
   }
 }

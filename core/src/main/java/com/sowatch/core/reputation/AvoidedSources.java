@@ -1,13 +1,15 @@
 package com.sowatch.core.reputation;
 
-import com.sowatch.core.index.ServerIndex;
-import com.sowatch.core.member.Member;
+import static com.sowatch.core.flat.Rows.NEVER;
+import static com.sowatch.core.flat.Rows.NONE;
+
+import com.sowatch.core.member.Members;
 import com.sowatch.core.reachability.FailedPairs;
 import com.sowatch.protocol.FailureKind;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntUnaryOperator;
+import org.agrona.collections.LongArrayList;
 
 /** The sources that recently failed one viewer, and that ranking keeps away from that viewer. */
 public final class AvoidedSources {
@@ -22,22 +24,27 @@ public final class AvoidedSources {
   private static final int IDLE_PATH_FAILURE_MS = 15_000;
 
   /** A change of either end's mapping from {@code excusedFromMs} on explains the failure. */
-  private record Failure(
-      long sourceId, @Nullable Member server, long untilMs, long excusedFromMs) {}
+  private record Failure(long sourceId, long serverReference, long untilMs, long excusedFromMs) {}
 
-  private final ArrayDeque<Failure> failures = new ArrayDeque<>(CAPACITY);
+  private final Members members;
+  private final List<Failure> failures = new ArrayList<>(1);
 
   /** A viewer may have to try many servers in a row, so these outlast their {@link #failures}. */
-  private final List<Member> displacedServers = new ArrayList<>();
+  private final LongArrayList displacedServers =
+      new LongArrayList(0, LongArrayList.DEFAULT_NULL_VALUE);
 
-  private long displacedUntilMs = Member.NEVER;
+  private long displacedUntilMs = NEVER;
 
-  void addSource(Member source, FailureKind kind, long nowMs) {
+  AvoidedSources(Members members) {
+    this.members = members;
+  }
+
+  void addSource(int source, FailureKind kind, long nowMs) {
     if (failures.size() == CAPACITY) {
       retainServer(failures.removeFirst(), nowMs);
     }
     int durationMs =
-        (kind == FailureKind.SLOW && !source.isServer) || kind == FailureKind.SUSPECTED
+        (kind == FailureKind.SLOW && !members.isServer(source)) || kind == FailureKind.SUSPECTED
             ? SLOW_PEER_DURATION_MS
             : DURATION_MS;
     long excusedFromMs =
@@ -45,47 +52,66 @@ public final class AvoidedSources {
           case CORRUPT, REFUSED -> Long.MAX_VALUE;
           case NO_PATH -> nowMs - FailedPairs.MAX_ATTEMPT_MS;
           case UNREACHABLE, SLOW, SUSPECTED ->
-              source.isServer ? Long.MAX_VALUE : nowMs - IDLE_PATH_FAILURE_MS;
+              members.isServer(source) ? Long.MAX_VALUE : nowMs - IDLE_PATH_FAILURE_MS;
         };
     failures.add(
         new Failure(
-            source.peerId, source.isServer ? source : null, nowMs + durationMs, excusedFromMs));
+            members.getPeerId(source),
+            members.isServer(source) ? members.getReference(source) : NONE,
+            nowMs + durationMs,
+            excusedFromMs));
   }
 
-  public boolean containsSource(Member source, long pathResetMs, long nowMs) {
-    for (Failure failure : failures) {
-      if (failure.sourceId() == source.peerId
+  boolean containsSource(int source, long pathResetMs, long nowMs) {
+    for (int i = 0; i < failures.size(); i++) {
+      Failure failure = failures.get(i);
+      if (failure.sourceId() == members.getPeerId(source)
           && pathResetMs < failure.excusedFromMs()
           && nowMs < failure.untilMs()) {
         return true;
       }
     }
-    return source.isServer && nowMs < displacedUntilMs && displacedServers.contains(source);
+    return members.isServer(source)
+        && nowMs < displacedUntilMs
+        && displacedServers.containsLong(members.getReference(source));
   }
 
-  /** A server's failure counts against its site, which may be unreachable from this viewer. */
-  public boolean containsSite(ServerIndex.Site site, long nowMs) {
-    for (Failure failure : failures) {
-      if (failure.server() != null
-          && failure.server().index.site == site
-          && nowMs < failure.untilMs()) {
+  /**
+   * A server's failure counts against its site, which may be unreachable from this viewer.
+   *
+   * @param siteIndexes returns the site of a server
+   */
+  public boolean containsSite(int siteIndex, IntUnaryOperator siteIndexes, long nowMs) {
+    for (int i = 0; i < failures.size(); i++) {
+      Failure failure = failures.get(i);
+      if (nowMs < failure.untilMs()
+          && isInSite(failure.serverReference(), siteIndex, siteIndexes)) {
         return true;
       }
     }
-    return nowMs < displacedUntilMs
-        && displacedServers.stream().anyMatch(server -> server.index.site == site);
+    for (int i = 0; nowMs < displacedUntilMs && i < displacedServers.size(); i++) {
+      if (isInSite(displacedServers.getLong(i), siteIndex, siteIndexes)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isInSite(long serverReference, int siteIndex, IntUnaryOperator siteIndexes) {
+    int server = members.resolveReference(serverReference);
+    return server != NONE && siteIndexes.applyAsInt(server) == siteIndex;
   }
 
   private void retainServer(Failure failure, long nowMs) {
     if (nowMs >= displacedUntilMs) {
       displacedServers.clear();
     }
-    Member server = failure.server();
-    if (server != null
+    long server = failure.serverReference();
+    if (server != NONE
         && nowMs < failure.untilMs()
         && displacedServers.size() < MAX_DISPLACED_SERVER_COUNT
-        && !displacedServers.contains(server)) {
-      displacedServers.add(server);
+        && !displacedServers.containsLong(server)) {
+      displacedServers.addLong(server);
       displacedUntilMs = Math.max(displacedUntilMs, failure.untilMs());
     }
   }

@@ -1,11 +1,12 @@
 package com.sowatch.core.reputation;
 
-import com.sowatch.core.member.Member;
+import static com.sowatch.core.flat.Rows.NEVER;
+
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exponential backoff for a source whose transfers fail. Each step takes a different accuser from
+ * Exponential backoff for a source whose transfers fail. Each step takes a different reporter from
  * the one before, with no success in between, so one viewer cannot take a source out of use.
  */
 public final class Reputation {
@@ -14,47 +15,47 @@ public final class Reputation {
   private static final int INITIAL_BACKOFF_MS = 15_000;
   private static final int MAX_DOUBLING_COUNT = 6;
 
-  private @Nullable Long lastAccuserId;
+  private @Nullable Long lastReporterId;
   private int backoffCount;
-  private long backedOffUntilMs = Member.NEVER;
+  private long backedOffUntilMs = NEVER;
 
-  void recordFailure(long accuserId, long nowMs) {
+  public void recordFailure(long reporterId, long nowMs) {
     // Reports during a backoff are about the leases from before it.
-    if (lastAccuserId != null && lastAccuserId != accuserId && !isBackedOff(nowMs)) {
+    if (lastReporterId != null && lastReporterId != reporterId && !isBackedOff(nowMs)) {
       backedOffUntilMs =
           nowMs + ((long) INITIAL_BACKOFF_MS << Math.min(backoffCount++, MAX_DOUBLING_COUNT));
     }
-    lastAccuserId = accuserId;
+    lastReporterId = reporterId;
   }
 
-  void recordSuccess(long nowMs) {
+  public void recordSuccess(long nowMs) {
     if (!isBackedOff(nowMs)) {
-      lastAccuserId = null;
+      lastReporterId = null;
       backoffCount = 0;
     }
   }
 
-  /** Writes {@link #ENCODED_BYTES}. A backoff count of -1 means that there is no accuser. */
+  /** Writes {@link #ENCODED_BYTES}. A backoff count of -1 means that there is no reporter. */
   public void encode(ByteBuffer value, long nowMs) {
     value
-        .put((byte) (hasAccuser() ? Math.min(backoffCount, MAX_DOUBLING_COUNT) : -1))
-        .putLong(lastAccuserId == null ? 0 : lastAccuserId)
+        .put((byte) (hasReporter() ? Math.min(backoffCount, MAX_DOUBLING_COUNT) : -1))
+        .putLong(lastReporterId == null ? 0 : lastReporterId)
         .putInt(isBackedOff(nowMs) ? (int) (backedOffUntilMs - nowMs) : 0);
   }
 
   public static Reputation decode(ByteBuffer value, long nowMs) {
     var reputation = new Reputation();
     int count = value.get();
-    long accuserId = value.getLong();
+    long reporterId = value.getLong();
     reputation.backoffCount = Math.max(0, count);
-    reputation.lastAccuserId = count < 0 ? null : accuserId;
+    reputation.lastReporterId = count < 0 ? null : reporterId;
     reputation.backedOffUntilMs = nowMs + value.getInt();
     return reputation;
   }
 
   /** Returns whether any failure has been reported since the last success. */
-  public boolean hasAccuser() {
-    return lastAccuserId != null;
+  public boolean hasReporter() {
+    return lastReporterId != null;
   }
 
   public boolean isBackedOff(long nowMs) {

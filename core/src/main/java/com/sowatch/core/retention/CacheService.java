@@ -1,33 +1,44 @@
 package com.sowatch.core.retention;
 
+import static com.sowatch.core.flat.Rows.NONE;
+
 import com.sowatch.core.ShardCapacity;
 import com.sowatch.core.ShardPolicy;
-import com.sowatch.core.index.DormantIndex;
+import com.sowatch.core.assignment.LeaseLedger;
+import com.sowatch.core.flat.ExpiryWheel;
+import com.sowatch.core.flat.FlagColumn;
+import com.sowatch.core.flat.IntColumn;
+import com.sowatch.core.flat.RowLayout;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.flat.SparseColumn;
+import com.sowatch.core.flat.TimeColumn;
+import com.sowatch.core.index.Indexes;
 import com.sowatch.core.index.Locator;
 import com.sowatch.core.index.SwarmRegistry;
-import com.sowatch.core.lease.Lease;
-import com.sowatch.core.lease.LeaseLedger;
-import com.sowatch.core.member.ExpiryWheel;
-import com.sowatch.core.member.Member;
-import com.sowatch.core.member.MemberRegistry;
+import com.sowatch.core.lease.Leases;
+import com.sowatch.core.member.Holdings;
+import com.sowatch.core.member.MemberLayout;
+import com.sowatch.core.member.Members;
 import com.sowatch.core.member.PieceRanges;
+import com.sowatch.core.member.Playbacks;
+import com.sowatch.core.member.Sessions;
 import com.sowatch.core.ranking.Ranker;
+import com.sowatch.core.ranking.SourceSearch;
+import com.sowatch.core.reachability.Paths;
 import com.sowatch.core.routing.RoutingTable;
-import com.sowatch.core.table.RecordWriter;
+import com.sowatch.core.state.MemberTables;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Usage;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +49,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CacheService {
   /** Counting a viewer misses the cache several times, so most exchanges skip it. */
-  private static final int CENSUS_INTERVAL_MS = 30_000;
+  private static final int COUNT_INTERVAL_MS = 30_000;
 
   /** A new leader has counted too few copies and fetches until then. */
-  private static final int WARM_UP_MS = 2 * CENSUS_INTERVAL_MS;
+  private static final int WARM_UP_MS = 2 * COUNT_INTERVAL_MS;
 
   /** Bounds what one viewer can add to a title's demand between two counts. */
   private static final int MAX_FETCH_COUNT = 256;
@@ -51,39 +62,67 @@ public final class CacheService {
 
   private static final int MAX_EXPIRIES_PER_TICK = 2_000;
 
+  private static final RowLayout.Segment SEGMENT = MemberLayout.CACHE_SERVICE;
+  private static final TimeColumn COUNT_DUE_MS = SEGMENT.addTime();
+
+  /** The pieces of the fetched title since the last count. */
+  private static final IntColumn FETCH_COUNT = SEGMENT.addInt(9);
+
+  private static final FlagColumn IS_EXPIRY_SCHEDULED = SEGMENT.addFlag();
+  private static final FlagColumn HAS_COPY_ORDER = SEGMENT.addFlag();
+
+  private final Rows rows;
+  private final Members members;
+  private final Sessions sessions;
+  private final Holdings holdings;
+  private final Playbacks playbacks;
+  private final Paths paths;
+  private final Leases leases;
   private final Locator locator;
-  private final MemberRegistry members;
   private final SwarmRegistry swarms;
-  private final Census census;
+  private final CopyCounts counts;
+  private final CountedCopies counted;
   private final RetentionAdvisor advisor;
-  private final DormantIndex dormant;
   private final DormantRecords records;
+  private final DormantIndex dormant;
   private final WakePlanner wakes;
-  private final ExpiryWheel<Member> expiries;
+  private final ExpiryWheel expiries;
   private final CopyBudget copyBudget;
   private final CopyPlanner copies;
+
+  /** An order counts as held from the start, so that no second peer is sent for it. */
+  private final SparseColumn<RetentionValue> copyOrders;
+
+  private final LongArrayList countableRanges = new LongArrayList();
   private final long warmUpEndMs;
 
   public CacheService(
       int shardId,
       ShardTable table,
-      RecordWriter writer,
-      MemberRegistry members,
-      SwarmRegistry swarms,
-      Locator locator,
+      MemberTables tables,
+      Indexes indexes,
       Ranker ranker,
+      SourceSearch search,
       long nowMs) {
-    this.locator = locator;
-    this.members = members;
-    this.swarms = swarms;
-    census = new Census(nowMs);
-    advisor = new RetentionAdvisor(census);
-    dormant = new DormantIndex(locator, ranker::isWorthWaking, swarms::isDisabled);
-    records = new DormantRecords(table, writer, members);
-    wakes = new WakePlanner(shardId, locator, ranker, dormant);
-    expiries = new ExpiryWheel<>(nowMs);
+    rows = tables.rows;
+    members = tables.members;
+    sessions = tables.sessions;
+    holdings = tables.holdings;
+    playbacks = tables.playbacks;
+    paths = tables.paths;
+    leases = tables.leases;
+    locator = indexes.locator();
+    swarms = indexes.swarms();
+    counts = new CopyCounts(nowMs);
+    counted = new CountedCopies(rows, counts);
+    advisor = new RetentionAdvisor(tables, counts, counted);
+    records = new DormantRecords(table, tables);
+    dormant = new DormantIndex(tables, indexes, records, ranker);
+    wakes = new WakePlanner(shardId, tables, locator, ranker, search, records, dormant);
+    expiries = new ExpiryWheel(rows, nowMs);
     copyBudget = new CopyBudget(nowMs);
-    copies = new CopyPlanner(census);
+    copies = new CopyPlanner(holdings, counts);
+    copyOrders = new SparseColumn<>(rows, HAS_COPY_ORDER);
     warmUpEndMs = nowMs + WARM_UP_MS;
   }
 
@@ -94,46 +133,39 @@ public final class CacheService {
     Set<String> ispNames = policy.serverOnlyIsps();
     // Peers that are not dormant leave with their heartbeats, so a new leader needs no pass.
     if (!ispNames.containsAll(previous.serverOnlyIsps())
-        || (dormant.getIndexCount() > 0 && !ispNames.equals(previous.serverOnlyIsps()))) {
+        || (dormant.getTrieCount() > 0 && !ispNames.equals(previous.serverOnlyIsps()))) {
       members.forEachMember(member -> updateIndexes(member, nowMs));
     }
     Stream.concat(previous.excludedSourceIds().stream(), policy.excludedSourceIds().stream())
         .filter(id -> previous.excludesSource(id) != policy.excludesSource(id))
-        .map(members::findMember)
-        .filter(Objects::nonNull)
+        .mapToInt(members::findMember)
+        .filter(member -> member != NONE)
         .forEach(member -> updateIndexes(member, nowMs));
-  }
-
-  private void updateIndexes(Member member, long nowMs) {
-    swarms.updateIndexes(member, nowMs);
-    if (member.cache.wakeShardId != CacheState.NO_SHARD && !isNeeded(member, nowMs)) {
-      dormant.updatePeer(member);
-    }
   }
 
   /** {@code freeBytes} is what the shard's state may still grow by. */
   public void setCapacity(ShardCapacity capacity, long freeBytes) {
-    census.setMaxByteCount(
-        Math.min(capacity.getMaxCensusBytes(), census.getByteCount() + freeBytes));
+    counts.setMaxByteCount(
+        Math.min(capacity.getMaxCopyCountBytes(), counts.getByteCount() + freeBytes));
     dormant.setCapacity(capacity, freeBytes);
   }
 
-  /** Returns about what the census and the dormant peers' titles take of the heap. */
+  /** Returns about what the copy counts and the dormant peers' titles take of the heap. */
   public long estimateBytes() {
-    return census.getByteCount()
-        + (long) dormant.getIndexCount() * ShardCapacity.INDEXED_TITLE_BYTES;
+    return counts.getByteCount()
+        + (long) dormant.getTrieCount() * ShardCapacity.INDEXED_TITLE_BYTES;
   }
 
   /** Call before the leases that {@code usage} omits are released. */
-  public void recordDeliveries(Member viewer, Usage usage) {
+  public void recordDeliveries(int viewer, Usage usage) {
     if (copyBudget.isEnabled()) {
-      for (Lease lease : viewer.account.leases) {
-        copyBudget.recordDelivery(
-            lease.isOnRelay()
+      for (int lease = leases.getFirst(viewer); lease != NONE; lease = leases.getNext(lease)) {
+        int kibibytes =
+            leases.isOnRelay(lease)
                 ? 0
-                : Math.min(
-                    LeaseLedger.findDeliveredKibibytes(usage, lease), MAX_DELIVERED_KIBIBYTES),
-            viewer.cache.isCopier);
+                : LeaseLedger.findDeliveredKibibytes(usage, leases.getId(lease));
+        copyBudget.recordDelivery(
+            Math.min(kibibytes, MAX_DELIVERED_KIBIBYTES), playbacks.isCopier(viewer));
       }
     }
   }
@@ -143,45 +175,50 @@ public final class CacheService {
     return copyBudget.canContinue();
   }
 
+  /** Call before {@link #recordExchange} for an exchange from another address. */
+  public void recordAddressChange(int member) {
+    records.recordAddressChange(member);
+  }
+
   /** Call for each exchange, once its holdings are stored. */
-  public void recordExchange(Member viewer, Exchange exchange, long nowMs) {
-    if (viewer.isServer) {
+  public void recordExchange(int viewer, Exchange exchange, long nowMs) {
+    if (members.isServer(viewer)) {
       return;
     }
-    CacheState state = viewer.cache;
-    Offer offer = exchange.offer();
     Demand demand = exchange.demand();
     int wakeShardId =
-        offer == null || demand != null || exchange.wakeShardId() == null
-            ? CacheState.NO_SHARD
+        exchange.offer() == null || demand != null || exchange.wakeShardId() == null
+            ? DormantRecords.NO_SHARD
             : exchange.wakeShardId();
-    boolean isCacheOnly =
-        wakeShardId != CacheState.NO_SHARD || state.wakeShardId != CacheState.NO_SHARD;
+    boolean isCacheOnly = wakeShardId != DormantRecords.NO_SHARD || records.isCacheOnly(viewer);
     if (isCacheOnly) {
-      WakePlanner.recordAnswer(state, nowMs);
+      wakes.recordAnswer(viewer, nowMs);
     }
+    boolean isEmpty = holdings.getRangeCount(viewer) == 0;
     records.updateRecord(
-        viewer,
-        viewer.record.ranges.length == 0 ? CacheState.NO_SHARD : wakeShardId,
-        viewer.path.reachability);
-    boolean hasOrderEnded = recordCopier(state, exchange);
-    state.fetchCount += exchange.usage().pieceCount();
-    if (nowMs >= state.censusDueMs
+        viewer, isEmpty ? DormantRecords.NO_SHARD : wakeShardId, paths.getReachability(viewer));
+    boolean hasOrderEnded = recordCopier(viewer, exchange.isCopier());
+    int fetchCount = rows.get(viewer, FETCH_COUNT) + exchange.usage().pieceCount();
+    rows.set(viewer, FETCH_COUNT, Math.min(fetchCount, MAX_FETCH_COUNT));
+    if (nowMs >= rows.get(viewer, COUNT_DUE_MS)
         || hasOrderEnded
-        || (isCacheOnly && !isNeeded(viewer, nowMs))
-        || (demand != null && !state.isCopier && demand.titleId() != state.fetchedTitleId)
-        || (viewer.record.ranges.length == 0 && state.countedRanges.length > 0)) {
+        || (isCacheOnly && !wakes.isNeeded(viewer, nowMs))
+        || (demand != null
+            && !exchange.isCopier()
+            && demand.titleId() != playbacks.getFetchedTitleId(viewer))
+        || (isEmpty && counted.isCounted(viewer))) {
       countViewer(viewer, nowMs);
     }
     if (demand != null) {
-      state.fetchedTitleId = state.isCopier ? -1 : demand.titleId();
-      state.fetchedPiece = demand.firstPiece();
+      playbacks.setFetchedTitleId(
+          viewer, exchange.isCopier() ? Members.NO_TITLE : demand.titleId());
+      playbacks.setFetchedPiece(viewer, demand.firstPiece());
     }
     if (isCacheOnly) {
       dormant.removePeer(viewer);
-      if (state.wakeShardId != CacheState.NO_SHARD) {
-        state.fetchedTitleId = -1;
-        if (!isNeeded(viewer, nowMs)) {
+      if (records.isCacheOnly(viewer)) {
+        playbacks.setFetchedTitleId(viewer, Members.NO_TITLE);
+        if (!wakes.isNeeded(viewer, nowMs)) {
           dormant.addPeer(viewer);
         }
       }
@@ -189,7 +226,7 @@ public final class CacheService {
   }
 
   /** Call after the ranker has answered {@code demand}. */
-  public void planWake(Member viewer, Demand demand, long nowMs) {
+  public void planWake(int viewer, Demand demand, long nowMs) {
     wakes.planWake(viewer, demand, nowMs);
   }
 
@@ -199,46 +236,36 @@ public final class CacheService {
 
   /** The peer's next acknowledgement passes the request on. */
   public void forwardWake(WakeRequest request) {
-    Member peer = members.findMember(request.peerId());
-    if (peer != null) {
-      peer.cache.wakingShardId = request.wakingShardId();
+    int peer = members.findMember(request.peerId());
+    if (peer != NONE) {
+      wakes.forwardWake(peer, request.wakingShardId());
     }
   }
 
   /** Returns the demand weight for a peer that offers only cached titles: 0 makes it dormant. */
-  public static int adjustDemandWeight(Member peer, int weight, long nowMs) {
-    CacheState state = peer.cache;
-    if (state.wakeShardId == CacheState.NO_SHARD) {
-      return weight;
-    }
-    if (peer.account.leaseCount > 0) {
-      state.neededUntilMs = Member.NEVER;
-      return weight;
-    }
-    return nowMs < state.neededUntilMs ? state.neededWeight : 0;
+  public int adjustDemandWeight(int peer, int weight, long nowMs) {
+    return records.isCacheOnly(peer) ? wakes.adjustDemandWeight(peer, weight, nowMs) : weight;
   }
 
   /** {@code hasRoom} is whether the reply can take values. */
   public @Nullable CacheAdvice takeAdvice(
-      Member peer, Exchange exchange, RoutingTable routing, boolean hasRoom, long nowMs) {
-    if (peer.isServer || exchange.offer() == null) {
+      int peer, Exchange exchange, RoutingTable routing, boolean hasRoom, long nowMs) {
+    if (members.isServer(peer) || exchange.offer() == null) {
       return null;
     }
-    CacheState state = peer.cache;
-    if (state.isCopier && exchange.demand() == null && nowMs >= warmUpEndMs) {
+    if (playbacks.isCopier(peer) && exchange.demand() == null && nowMs >= warmUpEndMs) {
       RetentionValue order = takeCopyOrder(peer, nowMs);
       if (order != null) {
         return new CacheAdvice(null, List.of(), order);
       }
     }
     List<RetentionValue> values = List.of();
-    if (hasRoom && nowMs >= Math.max(state.valuesDueMs, warmUpEndMs)) {
+    if (hasRoom && nowMs >= warmUpEndMs && advisor.isDue(peer, nowMs)) {
       countViewer(peer, nowMs);
       values = advisor.takeValues(peer, routing, nowMs);
     }
-    int wakingShardId = state.wakingShardId;
-    state.wakingShardId = CacheState.NO_SHARD;
-    if (wakingShardId != CacheState.NO_SHARD) {
+    int wakingShardId = wakes.takeWakingShardId(peer);
+    if (wakingShardId != DormantRecords.NO_SHARD) {
       return new CacheAdvice(wakingShardId, values, null);
     }
     return values.isEmpty() ? null : new CacheAdvice(null, values, null);
@@ -250,105 +277,117 @@ public final class CacheService {
       countViewer(peer, nowMs);
       dormant.addPeer(peer);
     });
-    expiries.visitDueItems(nowMs, MAX_EXPIRIES_PER_TICK, peer -> forgetIfSilent(peer, nowMs));
+    expiries.visitDueRows(nowMs, MAX_EXPIRIES_PER_TICK, peer -> forgetIfSilent(peer, nowMs));
     copyBudget.tick(nowMs);
-    census.sweepTitles(nowMs);
+    counts.sweepTitles(nowMs);
     wakes.restoreSilentPeers(nowMs);
   }
 
+  /** Removes {@code peer} from the copy counts and from the dormant peers. */
+  public void forgetPeer(int peer) {
+    copyOrders.set(peer, null);
+    counted.removePeer(peer);
+    dormant.removePeer(peer);
+    records.deleteRecord(peer);
+  }
+
+  private void updateIndexes(int member, long nowMs) {
+    swarms.updateIndexes(member, nowMs);
+    if (records.isCacheOnly(member) && !wakes.isNeeded(member, nowMs)) {
+      dormant.updatePeer(member);
+    }
+  }
+
   /** Returns whether the peer has given up an order. */
-  private static boolean recordCopier(CacheState state, Exchange exchange) {
-    state.isCopier = exchange.isCopier();
-    boolean hasOrderEnded = !state.isCopier && state.copyOrder != null;
-    state.copyOrder = state.isCopier ? state.copyOrder : null;
+  private boolean recordCopier(int peer, boolean isCopier) {
+    playbacks.setCopier(peer, isCopier);
+    boolean hasOrderEnded = !isCopier && copyOrders.get(peer) != null;
+    if (hasOrderEnded) {
+      copyOrders.set(peer, null);
+    }
     return hasOrderEnded;
   }
 
   /** Repeats the peer's order until it starts, since a reply may be lost. */
-  private @Nullable RetentionValue takeCopyOrder(Member peer, long nowMs) {
-    CacheState state = peer.cache;
-    if (state.copyOrder == null && copyBudget.canOrder() && isCountable(state)) {
-      state.copyOrder = copies.findOrder(peer, copyBudget.getThreshold(), nowMs);
-      if (state.copyOrder != null) {
+  private @Nullable RetentionValue takeCopyOrder(int peer, long nowMs) {
+    RetentionValue order = copyOrders.get(peer);
+    if (order == null && copyBudget.canOrder() && isCountable(peer)) {
+      boolean isOpen = records.getReachability(peer) == Reachability.OPEN;
+      order =
+          copies.findOrder(peer, counted.getIspId(peer), isOpen, copyBudget.getThreshold(), nowMs);
+      if (order != null) {
+        copyOrders.set(peer, order);
         copyBudget.recordOrder();
-        state.fetchedPiece = 0;
+        playbacks.setFetchedPiece(peer, 0);
         countViewer(peer, nowMs);
       }
     }
-    return state.copyOrder;
+    return order;
   }
 
   /** Returns whether most viewers can reach the peer. */
-  private static boolean isCountable(CacheState state) {
-    return Reachability.INDEPENDENT_MAPPING.canFetchFrom(state.reachability);
+  private boolean isCountable(int peer) {
+    return Reachability.INDEPENDENT_MAPPING.canFetchFrom(records.getReachability(peer));
   }
 
-  private static boolean isNeeded(Member peer, long nowMs) {
-    return peer.account.leaseCount > 0 || nowMs < peer.cache.neededUntilMs;
-  }
-
-  private void countViewer(Member viewer, long nowMs) {
-    CacheState state = viewer.cache;
-    state.censusDueMs = nowMs + CENSUS_INTERVAL_MS;
-    String ispName = locator.findIspName(viewer);
-    Reachability reachability = state.reachability;
-    if (state.fetchCount > 0 && state.fetchedTitleId >= 0) {
-      census.addFetches(
-          state.fetchedTitleId,
-          ispName,
-          reachability.needsOpenSource(),
-          Math.min(state.fetchCount, MAX_FETCH_COUNT),
-          nowMs);
+  private void countViewer(int viewer, long nowMs) {
+    rows.set(viewer, COUNT_DUE_MS, nowMs + COUNT_INTERVAL_MS);
+    int ispId = locator.findIspId(viewer);
+    Reachability reachability = records.getReachability(viewer);
+    int titleId = playbacks.getFetchedTitleId(viewer);
+    int fetchCount = rows.get(viewer, FETCH_COUNT);
+    if (fetchCount > 0 && titleId != Members.NO_TITLE) {
+      counts.addFetches(titleId, ispId, reachability.needsOpenSource(), fetchCount, nowMs);
     }
-    state.fetchCount = 0;
-    long[] ranges = isCountable(state) ? viewer.record.ranges : CacheState.NO_RANGES;
-    if (copyBudget.isEnabled() && ranges.length > 0) {
-      int index = Math.floorMod(nowMs, ranges.length);
-      copies.addCandidate(ispName, PieceRanges.getTitleId(ranges[index]));
+    rows.set(viewer, FETCH_COUNT, 0);
+    int rangeCount = isCountable(viewer) ? holdings.getRangeCount(viewer) : 0;
+    if (copyBudget.isEnabled() && rangeCount > 0) {
+      long range = holdings.getRange(viewer, Math.floorMod(nowMs, rangeCount));
+      copies.addCandidate(ispId, PieceRanges.getTitleId(range));
     }
-    boolean hasCountableHoldings = ranges.length > 0;
-    RetentionValue order = state.copyOrder;
-    int missingPiece =
-        order == null
-            ? 0
-            : Math.max(
-                viewer.findEndPiece(order.titleId(), order.startPiece()), state.fetchedPiece);
-    if (order != null && missingPiece < order.endPiece()) {
-      ranges = Arrays.copyOf(ranges, ranges.length + 1);
-      ranges[ranges.length - 1] =
-          PieceRanges.packRange(order.titleId(), missingPiece, order.endPiece());
-    }
-    census.replaceCopies(state, ranges, ispName, reachability == Reachability.OPEN);
-    state.areHoldingsCounted = hasCountableHoldings && state.countedRanges.length > 0;
-    if (!state.isExpiryScheduled && (ranges.length > 0 || viewer.record.ranges.length > 0)) {
-      state.isExpiryScheduled = true;
+    collectCountableRanges(viewer, rangeCount);
+    counted.replaceCopies(
+        viewer, countableRanges, rangeCount > 0, ispId, reachability == Reachability.OPEN);
+    if (!rows.get(viewer, IS_EXPIRY_SCHEDULED)
+        && (!countableRanges.isEmpty() || holdings.getRangeCount(viewer) > 0)) {
+      rows.set(viewer, IS_EXPIRY_SCHEDULED, true);
       expiries.schedule(viewer, findExpiryMs(viewer));
     }
   }
 
-  /** A dormant peer's ends before its holdings do, so that its record never outlives them. */
-  private long findExpiryMs(Member peer) {
-    return members.getLastExchangeMs(peer)
-        + (peer.cache.wakeShardId == CacheState.NO_SHARD
-            ? 2 * CENSUS_INTERVAL_MS
-            : Timing.HOLDINGS_RETENTION_MS - Timing.STAMP_VALIDITY_MS);
+  /** Collects the peer's first {@code rangeCount} ranges, and the rest of its copy order. */
+  private void collectCountableRanges(int peer, int rangeCount) {
+    countableRanges.clear();
+    for (int i = 0; i < rangeCount; i++) {
+      countableRanges.addLong(holdings.getRange(peer, i));
+    }
+    RetentionValue order = copyOrders.get(peer);
+    if (order != null) {
+      int missingPiece =
+          Math.max(
+              holdings.findEndPiece(peer, order.titleId(), order.startPiece()),
+              playbacks.getFetchedPiece(peer));
+      if (missingPiece < order.endPiece()) {
+        countableRanges.addLong(
+            PieceRanges.packRange(order.titleId(), missingPiece, order.endPiece()));
+      }
+    }
   }
 
-  private void forgetIfSilent(Member peer, long nowMs) {
+  /** A dormant peer's ends before its holdings do, so that its record never outlives them. */
+  private long findExpiryMs(int peer) {
+    return sessions.getLastExchangeMs(peer)
+        + (records.isCacheOnly(peer)
+            ? Timing.HOLDINGS_RETENTION_MS - Timing.STAMP_VALIDITY_MS
+            : 2 * COUNT_INTERVAL_MS);
+  }
+
+  private void forgetIfSilent(int peer, long nowMs) {
     if (nowMs < findExpiryMs(peer)) {
       expiries.schedule(peer, findExpiryMs(peer));
       return;
     }
-    peer.cache.isExpiryScheduled = false;
+    rows.set(peer, IS_EXPIRY_SCHEDULED, false);
     forgetPeer(peer);
-  }
-
-  /** Removes {@code peer} from the census and from the dormant peers. */
-  public void forgetPeer(Member peer) {
-    peer.cache.copyOrder = null;
-    peer.cache.areHoldingsCounted = false;
-    census.replaceCopies(peer.cache, CacheState.NO_RANGES, "", false);
-    dormant.removePeer(peer);
-    records.deleteRecord(peer);
   }
 }

@@ -1,10 +1,8 @@
 package com.sowatch.core.retention;
 
-import com.sowatch.core.member.Member;
-import com.sowatch.protocol.Reachability;
+import com.sowatch.core.member.Holdings;
 import com.sowatch.protocol.RetentionValue;
-import java.util.HashMap;
-import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +21,17 @@ final class CopyPlanner {
     int readIndex;
   }
 
-  private final Census census;
-  private final Map<String, Candidates> candidatesByIspName = new HashMap<>();
+  private final Holdings holdings;
+  private final CopyCounts counts;
+  private final Int2ObjectHashMap<Candidates> candidatesByIspId = new Int2ObjectHashMap<>();
 
-  CopyPlanner(Census census) {
-    this.census = census;
+  CopyPlanner(Holdings holdings, CopyCounts counts) {
+    this.holdings = holdings;
+    this.counts = counts;
   }
 
-  void addCandidate(String ispName, int titleId) {
-    Candidates candidates = candidatesByIspName.computeIfAbsent(ispName, _ -> new Candidates());
+  void addCandidate(int ispId, int titleId) {
+    Candidates candidates = candidatesByIspId.computeIfAbsent(ispId, _ -> new Candidates());
     if (candidates.titleIds.size() < CANDIDATE_COUNT) {
       candidates.titleIds.addInt(titleId);
     } else {
@@ -41,23 +41,24 @@ final class CopyPlanner {
   }
 
   /** Returns the best range of a few titles that the ISP holds, if it reaches {@code minValue}. */
-  @Nullable RetentionValue findOrder(Member peer, int minValue, long nowMs) {
-    Candidates candidates = candidatesByIspName.get(peer.cache.countedIspName);
+  @Nullable RetentionValue findOrder(
+      int peer, int ispId, boolean isOpen, int minValue, long nowMs) {
+    Candidates candidates = candidatesByIspId.get(ispId);
     RetentionValue best = null;
     for (int i = 0;
         candidates != null && i < Math.min(SAMPLE_SIZE, candidates.titleIds.size());
         i++) {
       candidates.readIndex = (candidates.readIndex + 1) % candidates.titleIds.size();
       int titleId = candidates.titleIds.getInt(candidates.readIndex);
-      RetentionValue range = findRange(peer, titleId, minValue, nowMs);
+      RetentionValue range = findRange(peer, ispId, isOpen, titleId, minValue, nowMs);
       best = range != null && (best == null || range.value() > best.value()) ? range : best;
     }
     return best;
   }
 
-  private @Nullable RetentionValue findRange(Member peer, int titleId, int minValue, long nowMs) {
-    Census.Estimate estimate = census.estimateDemand(titleId, peer.cache.countedIspName, nowMs);
-    boolean isOpen = peer.cache.reachability == Reachability.OPEN;
+  private @Nullable RetentionValue findRange(
+      int peer, int ispId, boolean isOpen, int titleId, int minValue, long nowMs) {
+    CopyCounts.Estimate estimate = counts.estimateDemand(titleId, ispId, nowMs);
     int bestStart = 0;
     int bestCount = 0;
     int bestSum = 0;
@@ -66,7 +67,7 @@ final class CopyPlanner {
     for (int block = 0; block < estimate.isp().getEndBlock(); block++) {
       boolean isAvailable =
           estimate.isp().getCopyCount(block) > 0
-              && !peer.hasPiece(titleId, Blocks.getMiddlePiece(block));
+              && !holdings.hasPiece(peer, titleId, Blocks.getMiddlePiece(block));
       int value = isAvailable ? estimate.computeCopyValue(block, isOpen) : 0;
       if (value < minValue || count == MAX_BLOCK_COUNT) {
         count = 0;

@@ -1,20 +1,32 @@
 package com.sowatch.core.retention;
 
-import com.sowatch.core.member.Member;
-import com.sowatch.core.member.MemberRegistry;
+import static com.sowatch.core.flat.Rows.NONE;
+
+import com.sowatch.core.flat.FlagColumn;
+import com.sowatch.core.flat.IntColumn;
+import com.sowatch.core.flat.RowLayout;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.member.MemberLayout;
+import com.sowatch.core.member.Members;
+import com.sowatch.core.state.MemberTables;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Reachability;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Logs where dormant peers are and how to wake them. They return only after minutes, so a new
  * leader would otherwise lose the cached titles for that long.
  */
 final class DormantRecords {
+  static final int NO_SHARD = -1;
+
+  /** A column of this many bits can hold any shard's id, or {@link #NO_SHARD}. */
+  static final int SHARD_BITS = 13;
+
   private static final int RECORD_BYTES = 19;
   private static final int MAX_LOADS_PER_TICK = 1_000;
   private static final int MAX_LOADED_RANGES_PER_TICK = 16_384;
@@ -28,15 +40,24 @@ final class DormantRecords {
           Reachability.DEPENDENT_MAPPING,
           Reachability.UDP_BLOCKED);
 
+  private static final RowLayout.Segment SEGMENT = MemberLayout.DORMANT_RECORDS;
+  private static final IntColumn WAKE_SHARD_ID = SEGMENT.addInt(SHARD_BITS, NO_SHARD);
+  private static final IntColumn REACHABILITY_CODE = SEGMENT.addInt(3);
+  private static final FlagColumn IS_ADDRESS_OUTDATED = SEGMENT.addFlag();
+
+  private final MemberTables tables;
+  private final Rows rows;
+  private final Members members;
   private final RecordWriter writer;
-  private final MemberRegistry members;
 
   /** Keys and values. Finding their members at once would delay the start of the term. */
   private ByteBuffer inherited;
 
-  DormantRecords(ShardTable table, RecordWriter writer, MemberRegistry members) {
-    this.writer = writer;
-    this.members = members;
+  DormantRecords(ShardTable table, MemberTables tables) {
+    this.tables = tables;
+    rows = tables.rows;
+    members = tables.members;
+    writer = tables.writer;
     int count = table.getRecordCount(ShardTable.Kind.DORMANT_PEER);
     ByteBuffer copy = ByteBuffer.allocate(count * (Long.BYTES + RECORD_BYTES));
     table.forEachRecord(
@@ -44,40 +65,56 @@ final class DormantRecords {
     inherited = copy.flip();
   }
 
-  /** Logs what has changed. {@code wakeShardId} may be {@link CacheState#NO_SHARD}. */
-  void updateRecord(Member peer, int wakeShardId, Reachability reachability) {
-    CacheState state = peer.cache;
-    Endpoint address = peer.getAddress();
-    if (wakeShardId == CacheState.NO_SHARD) {
+  /** Returns whether the peer offers only cached titles here. */
+  boolean isCacheOnly(int peer) {
+    return getWakeShardId(peer) != NO_SHARD;
+  }
+
+  /** Returns the shard that gets the heartbeats of a peer that {@link #isCacheOnly}. */
+  int getWakeShardId(int peer) {
+    return rows.get(peer, WAKE_SHARD_ID);
+  }
+
+  /** Returns the class in the peer's latest exchange, with this leader or an earlier one. */
+  Reachability getReachability(int peer) {
+    return REACHABILITIES.get(rows.get(peer, REACHABILITY_CODE));
+  }
+
+  void recordAddressChange(int peer) {
+    rows.set(peer, IS_ADDRESS_OUTDATED, true);
+  }
+
+  /** Logs what has changed. {@code wakeShardId} may be {@link #NO_SHARD}. */
+  void updateRecord(int peer, int wakeShardId, Reachability reachability) {
+    boolean isChanged = wakeShardId != getWakeShardId(peer) || rows.get(peer, IS_ADDRESS_OUTDATED);
+    if (reachability != getReachability(peer)) {
+      rows.set(peer, REACHABILITY_CODE, REACHABILITIES.indexOf(reachability));
+      isChanged = true;
+    }
+    if (wakeShardId == NO_SHARD) {
       deleteRecord(peer);
-    } else if (wakeShardId != state.wakeShardId
-        || reachability != state.reachability
-        || state.address == null
-        || !state.address.hasSameAddress(address)) {
-      state.wakeShardId = wakeShardId;
-      state.address = address;
+    } else if (isChanged) {
+      rows.set(peer, WAKE_SHARD_ID, wakeShardId);
+      rows.set(peer, IS_ADDRESS_OUTDATED, false);
+      Endpoint address = members.getEndpoint(peer, 0);
       writer
-          .putRecord(ShardTable.Kind.DORMANT_PEER, peer.peerId, RECORD_BYTES)
+          .putRecord(ShardTable.Kind.DORMANT_PEER, members.getPeerId(peer), RECORD_BYTES)
           .putLong(address.addressHigh())
           .putLong(address.addressLow())
           .putShort((short) wakeShardId)
-          .put((byte) REACHABILITIES.indexOf(reachability));
-    }
-    // Storing even the same reference makes the collector scan the member.
-    if (state.reachability != reachability) {
-      state.reachability = reachability;
+          .put((byte) rows.get(peer, REACHABILITY_CODE));
     }
   }
 
-  void deleteRecord(Member peer) {
-    if (peer.cache.wakeShardId != CacheState.NO_SHARD) {
-      peer.cache.wakeShardId = CacheState.NO_SHARD;
-      writer.deleteRecord(ShardTable.Kind.DORMANT_PEER, peer.peerId);
+  void deleteRecord(int peer) {
+    if (isCacheOnly(peer)) {
+      rows.set(peer, WAKE_SHARD_ID, NO_SHARD);
+      writer.deleteRecord(ShardTable.Kind.DORMANT_PEER, members.getPeerId(peer));
     }
   }
 
   /** Passes some more of the peers that only earlier leaders have heard to {@code listener}. */
-  void loadInheritedPeers(Consumer<Member> listener) {
+  void loadInheritedPeers(IntConsumer listener) {
     int rangeCount = 0;
     for (int i = 0;
         i < MAX_LOADS_PER_TICK
@@ -87,16 +124,15 @@ final class DormantRecords {
       long peerId = inherited.getLong();
       var address = new Endpoint(inherited.getLong(), inherited.getLong(), 0);
       int wakeShardId = inherited.getShort();
-      Reachability reachability = REACHABILITIES.get(inherited.get());
-      Member peer = members.findMember(peerId);
-      if (peer != null && peer.session.sender == null) {
-        peer.family = address.getFamily();
-        peer.cache.address = address;
-        peer.cache.wakeShardId = wakeShardId;
-        peer.cache.reachability = reachability;
-        rangeCount += peer.record.ranges.length;
+      int reachabilityCode = inherited.get();
+      int peer = members.findMember(peerId);
+      if (peer != NONE && !tables.sessions.isHeard(peer)) {
+        members.replaceAddress(peer, address);
+        rows.set(peer, WAKE_SHARD_ID, wakeShardId);
+        rows.set(peer, REACHABILITY_CODE, reachabilityCode);
+        rangeCount += tables.holdings.getRangeCount(peer);
         listener.accept(peer);
-      } else if (peer == null || peer.cache.wakeShardId == CacheState.NO_SHARD) {
+      } else if (peer == NONE || !isCacheOnly(peer)) {
         writer.deleteRecord(ShardTable.Kind.DORMANT_PEER, peerId);
       }
     }

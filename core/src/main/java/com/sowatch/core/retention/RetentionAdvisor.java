@@ -1,8 +1,15 @@
 package com.sowatch.core.retention;
 
-import com.sowatch.core.member.Member;
+import com.sowatch.core.flat.IntColumn;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.flat.TimeColumn;
+import com.sowatch.core.member.Holdings;
+import com.sowatch.core.member.MemberLayout;
+import com.sowatch.core.member.Members;
 import com.sowatch.core.member.PieceRanges;
+import com.sowatch.core.member.Playbacks;
 import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.state.MemberTables;
 import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.RetentionValue;
@@ -16,56 +23,75 @@ final class RetentionAdvisor {
   /** Holders of the same blocks order their titles differently, so they do not all drop one. */
   private static final int JITTER_STEPS = RetentionValue.STEPS_PER_DOUBLING / 2;
 
-  private final Census census;
+  private static final int BLOCK_BITS = 10;
 
-  RetentionAdvisor(Census census) {
-    this.census = census;
+  private static final TimeColumn DUE_MS = MemberLayout.RETENTION_ADVISOR.addTime();
+
+  /** The title id and then the block at which the next values start. */
+  private static final IntColumn CURSOR = MemberLayout.RETENTION_ADVISOR.addInt(32);
+
+  private final Rows rows;
+  private final Members members;
+  private final Holdings holdings;
+  private final Playbacks playbacks;
+  private final CopyCounts counts;
+  private final CountedCopies counted;
+
+  RetentionAdvisor(MemberTables tables, CopyCounts counts, CountedCopies counted) {
+    rows = tables.rows;
+    members = tables.members;
+    holdings = tables.holdings;
+    playbacks = tables.playbacks;
+    this.counts = counts;
+    this.counted = counted;
+  }
+
+  boolean isDue(int peer, long nowMs) {
+    return nowMs >= rows.get(peer, DUE_MS);
   }
 
   /** Call right after the peer has been counted. */
-  List<RetentionValue> takeValues(Member peer, RoutingTable routing, long nowMs) {
-    CacheState state = peer.cache;
+  List<RetentionValue> takeValues(int peer, RoutingTable routing, long nowMs) {
     List<RetentionValue> values = new ArrayList<>();
-    long[] ranges = peer.record.ranges;
-    int firstTitleId = (int) (state.valuesCursor >>> Integer.SIZE);
-    for (int i = PieceRanges.findFirstIndex(ranges, firstTitleId); i < ranges.length; i++) {
-      long range = ranges[i];
+    int firstIndex = holdings.findFirstIndex(peer, rows.get(peer, CURSOR) >>> BLOCK_BITS);
+    for (int i = firstIndex; i < holdings.getRangeCount(peer); i++) {
+      long range = holdings.getRange(peer, i);
       int titleId = PieceRanges.getTitleId(range);
       int endBlock = Blocks.findBlock(PieceRanges.getEnd(range) - 1) + 1;
-      Census.Estimate estimate = null;
+      // The copies of a split title are in other shards, and such a title has plenty.
+      boolean isValued =
+          titleId == playbacks.getFetchedTitleId(peer) || !routing.splits().containsKey(titleId);
+      CopyCounts.Estimate estimate =
+          isValued ? counts.estimateDemand(titleId, counted.getIspId(peer), nowMs) : null;
       for (int block = Blocks.findBlock(PieceRanges.getStart(range)); block < endBlock; block++) {
-        long position = ((long) titleId << Integer.SIZE) + block;
-        if (position < state.valuesCursor) {
+        int position = (titleId << BLOCK_BITS) + block;
+        if (position < rows.get(peer, CURSOR)) {
           continue;
         }
         if (values.size() == CacheAdvice.MAX_VALUE_COUNT) {
           return values;
         }
-        state.valuesCursor = position + 1;
-        // The copies of a split title are in other shards, and such a title has plenty.
-        int value = RetentionValue.MIN_VALUE;
-        if (titleId == state.fetchedTitleId || !routing.splits().containsKey(titleId)) {
-          estimate =
-              estimate != null
-                  ? estimate
-                  : census.estimateDemand(titleId, state.countedIspName, nowMs);
-          value = computeValue(peer, titleId, block, estimate);
-        }
+        rows.set(peer, CURSOR, position + 1);
+        int value =
+            estimate == null
+                ? RetentionValue.MIN_VALUE
+                : computeValue(peer, titleId, block, estimate);
         values.add(
             new RetentionValue(
                 titleId, Blocks.getStartPiece(block), Blocks.getStartPiece(block + 1), value));
       }
     }
-    state.valuesCursor = 0;
-    state.valuesDueMs = nowMs + VALUES_INTERVAL_MS;
+    rows.set(peer, CURSOR, 0);
+    rows.set(peer, DUE_MS, nowMs + VALUES_INTERVAL_MS);
     return values;
   }
 
-  private static int computeValue(Member peer, int titleId, int block, Census.Estimate estimate) {
+  private int computeValue(int peer, int titleId, int block, CopyCounts.Estimate estimate) {
     boolean isCounted =
-        peer.cache.areHoldingsCounted && peer.hasPiece(titleId, Blocks.getMiddlePiece(block));
-    int value = estimate.computeValue(block, peer.cache.isCountedAsOpen, isCounted ? 1 : 0);
-    int jitter = Math.floorMod(Hashing.mixBits(peer.peerId * 31 + titleId), JITTER_STEPS + 1);
-    return Math.max(RetentionValue.MIN_VALUE, value - jitter);
+        counted.areHoldingsCounted(peer)
+            && holdings.hasPiece(peer, titleId, Blocks.getMiddlePiece(block));
+    int value = estimate.computeValue(block, counted.isOpen(peer), isCounted ? 1 : 0);
+    long hash = Hashing.mixBits(members.getPeerId(peer) * 31 + titleId);
+    return Math.max(RetentionValue.MIN_VALUE, value - Math.floorMod(hash, JITTER_STEPS + 1));
   }
 }

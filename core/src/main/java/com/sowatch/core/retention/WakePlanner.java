@@ -1,11 +1,22 @@
 package com.sowatch.core.retention;
 
-import com.sowatch.core.index.DormantIndex;
+import static com.sowatch.core.flat.Rows.NEVER;
+import static com.sowatch.core.flat.Rows.NONE;
+
+import com.sowatch.core.flat.IntColumn;
+import com.sowatch.core.flat.RowLayout;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.flat.TimeColumn;
 import com.sowatch.core.index.Locator;
-import com.sowatch.core.lease.Lease;
-import com.sowatch.core.member.Member;
+import com.sowatch.core.lease.Leases;
+import com.sowatch.core.lease.SlotAccounts;
+import com.sowatch.core.member.Holdings;
+import com.sowatch.core.member.MemberLayout;
+import com.sowatch.core.member.Members;
+import com.sowatch.core.member.Playbacks;
 import com.sowatch.core.ranking.Ranker;
-import com.sowatch.core.ranking.RelaySearch;
+import com.sowatch.core.ranking.SourceSearch;
+import com.sowatch.core.state.MemberTables;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Timing;
@@ -47,85 +58,138 @@ final class WakePlanner {
   /** How long a peer that comes late waits for a lease. */
   private static final int LATE_NEEDED_MS = 10_000;
 
-  private record Wake(Member peer, long timeMs) {}
+  private static final RowLayout.Segment SEGMENT = MemberLayout.WAKE_PLANNER;
+  private static final TimeColumn SEARCH_DUE_MS = SEGMENT.addTime();
 
-  private final Queue<Wake> recentWakes = new ArrayDeque<>();
+  // A woken peer keeps a slot for the shard until then, or until it has a lease.
+  private static final TimeColumn NEEDED_UNTIL_MS = SEGMENT.addTime();
+  private static final IntColumn NEEDED_WEIGHT = SEGMENT.addInt(12);
+
+  // The wake requests since the peer's last exchange, and the time of the latest.
+  private static final IntColumn UNANSWERED_COUNT = SEGMENT.addInt(2);
+  private static final TimeColumn WOKEN_MS = SEGMENT.addTime();
+
+  /** The shard that has asked this one to wake the peer. */
+  private static final IntColumn WAKING_SHARD_ID =
+      SEGMENT.addInt(DormantRecords.SHARD_BITS, DormantRecords.NO_SHARD);
+
+  private record Wake(long peerReference, long timeMs) {}
+
   private final int shardId;
+  private final Rows rows;
+  private final Members members;
+  private final Holdings holdings;
+  private final Playbacks playbacks;
+  private final SlotAccounts slots;
+  private final Leases leases;
   private final Locator locator;
   private final Ranker ranker;
+  private final SourceSearch search;
+  private final DormantRecords records;
   private final DormantIndex dormant;
+  private final Queue<Wake> recentWakes = new ArrayDeque<>();
   private List<WakeRequest> requests = new ArrayList<>();
 
-  WakePlanner(int shardId, Locator locator, Ranker ranker, DormantIndex dormant) {
+  WakePlanner(
+      int shardId,
+      MemberTables tables,
+      Locator locator,
+      Ranker ranker,
+      SourceSearch search,
+      DormantRecords records,
+      DormantIndex dormant) {
     this.shardId = shardId;
+    rows = tables.rows;
+    members = tables.members;
+    holdings = tables.holdings;
+    playbacks = tables.playbacks;
+    slots = tables.slots;
+    leases = tables.leases;
     this.locator = locator;
     this.ranker = ranker;
+    this.search = search;
+    this.records = records;
     this.dormant = dormant;
   }
 
   /** Call after the ranker has answered {@code demand}. */
-  void planWake(Member viewer, Demand demand, long nowMs) {
-    if (nowMs < viewer.cache.searchDueMs) {
+  void planWake(int viewer, Demand demand, long nowMs) {
+    if (nowMs < rows.get(viewer, SEARCH_DUE_MS) || !dormant.containsTitle(demand.titleId())) {
       return;
     }
     int piece = findUncoveredPiece(viewer, demand);
-    if (piece < 0
-        || piece + MIN_PIECE_COUNT > Limits.MAX_PIECE_COUNT
-        || !dormant.containsTitle(demand.titleId())) {
+    if (piece < 0 || piece + MIN_PIECE_COUNT > Limits.MAX_PIECE_COUNT) {
       return;
     }
-    viewer.cache.searchDueMs = nowMs + SEARCH_INTERVAL_MS;
+    rows.set(viewer, SEARCH_DUE_MS, nowMs + SEARCH_INTERVAL_MS);
     float score = findLeasedScore(viewer, demand, piece);
-    score = Math.min(score, ranker.findPeerScore(piece, score));
+    score = Math.min(score, search.findPeerScore(piece, score));
     if (score <= Ranker.COSTLY_SCORE) {
       return;
     }
-    Member peer =
+    int peer =
         dormant.findPeer(
             viewer, demand.titleId(), piece, piece + MIN_PIECE_COUNT, score - WAKE_MARGIN);
-    RelaySearch relays = ranker.getRelaySearch();
-    if ((peer == null || ranker.isCostly(peer)) && relays.hasFreeRelay()) {
-      float limit = peer == null ? score - WAKE_MARGIN : Ranker.COSTLY_SCORE;
-      Member relayed =
-          dormant.findFilteredPeer(
-              demand.titleId(), piece + MIN_PIECE_COUNT, limit, relays::isWorthWaking);
-      peer = relayed == null ? peer : relayed;
+    if ((peer == NONE || ranker.isCostly(peer)) && search.getRelaySearch().hasFreeRelay()) {
+      float limit = peer == NONE ? score - WAKE_MARGIN : Ranker.COSTLY_SCORE;
+      int relayed =
+          dormant.findRelayedPeer(viewer, demand.titleId(), piece + MIN_PIECE_COUNT, limit);
+      peer = relayed == NONE ? peer : relayed;
     }
-    if (peer != null) {
-      dormant.removePeer(peer);
-      recentWakes.add(new Wake(peer, nowMs));
-      peer.cache.unansweredWakeCount++;
-      peer.cache.wokenMs = nowMs;
-      peer.cache.neededUntilMs = nowMs + NEEDED_MS;
-      peer.cache.neededWeight =
-          locator.findIspName(peer).equals(locator.findIspName(viewer))
-              ? SAME_ISP_WEIGHT
-              : SERVER_WEIGHT;
-      requests.add(new WakeRequest(peer.peerId, peer.cache.wakeShardId, shardId));
+    if (peer != NONE) {
+      wakePeer(peer, locator.findIspId(peer) == locator.findIspId(viewer), nowMs);
     }
   }
 
-  /** Call for each exchange of a peer that offers only cached titles. */
-  static void recordAnswer(CacheState peer, long nowMs) {
-    if (peer.unansweredWakeCount > 0
-        && nowMs < peer.wokenMs + Timing.WAKE_REQUEST_MS + LATE_NEEDED_MS) {
-      peer.neededUntilMs = Math.max(peer.neededUntilMs, nowMs + LATE_NEEDED_MS);
+  /** Returns whether a peer that offers only cached titles has a lease, or is about to get one. */
+  boolean isNeeded(int peer, long nowMs) {
+    return slots.isLeased(peer) || nowMs < rows.get(peer, NEEDED_UNTIL_MS);
+  }
+
+  /** Returns the demand weight for a peer that offers only cached titles: 0 makes it dormant. */
+  int adjustDemandWeight(int peer, int weight, long nowMs) {
+    if (slots.isLeased(peer)) {
+      rows.set(peer, NEEDED_UNTIL_MS, NEVER);
+      return weight;
     }
-    peer.unansweredWakeCount = 0;
+    return isNeeded(peer, nowMs) ? rows.get(peer, NEEDED_WEIGHT) : 0;
+  }
+
+  /** Call for each exchange of a peer that offers only cached titles. */
+  void recordAnswer(int peer, long nowMs) {
+    if (rows.get(peer, UNANSWERED_COUNT) > 0
+        && nowMs < rows.get(peer, WOKEN_MS) + Timing.WAKE_REQUEST_MS + LATE_NEEDED_MS) {
+      long neededUntilMs = Math.max(rows.get(peer, NEEDED_UNTIL_MS), nowMs + LATE_NEEDED_MS);
+      rows.set(peer, NEEDED_UNTIL_MS, neededUntilMs);
+    }
+    rows.set(peer, UNANSWERED_COUNT, 0);
   }
 
   /** Makes the peers that have not answered candidates again. */
   void restoreSilentPeers(long nowMs) {
     while (!recentWakes.isEmpty() && nowMs >= recentWakes.element().timeMs + REPEAT_MS) {
       Wake wake = recentWakes.remove();
-      CacheState state = wake.peer.cache;
-      if (state.wokenMs == wake.timeMs
-          && state.wakeShardId != CacheState.NO_SHARD
-          && state.unansweredWakeCount > 0
-          && state.unansweredWakeCount < MAX_UNANSWERED_COUNT) {
-        dormant.addPeer(wake.peer);
+      int peer = members.resolveReference(wake.peerReference);
+      if (peer != NONE
+          && rows.get(peer, WOKEN_MS) == wake.timeMs
+          && records.isCacheOnly(peer)
+          && rows.get(peer, UNANSWERED_COUNT) > 0
+          && rows.get(peer, UNANSWERED_COUNT) < MAX_UNANSWERED_COUNT) {
+        dormant.addPeer(peer);
       }
     }
+  }
+
+  /** Keeps another shard's request for {@link #takeWakingShardId}. */
+  void forwardWake(int peer, int wakingShardId) {
+    rows.set(peer, WAKING_SHARD_ID, wakingShardId);
+  }
+
+  /** Returns {@link DormantRecords#NO_SHARD} if no shard has asked for the peer. */
+  int takeWakingShardId(int peer) {
+    int wakingShardId = rows.get(peer, WAKING_SHARD_ID);
+    rows.set(peer, WAKING_SHARD_ID, DormantRecords.NO_SHARD);
+    return wakingShardId;
   }
 
   List<WakeRequest> takeRequests() {
@@ -137,19 +201,30 @@ final class WakePlanner {
     return taken;
   }
 
+  private void wakePeer(int peer, boolean isInSameIsp, long nowMs) {
+    dormant.removePeer(peer);
+    recentWakes.add(new Wake(members.getReference(peer), nowMs));
+    int unansweredCount = Math.min(rows.get(peer, UNANSWERED_COUNT) + 1, MAX_UNANSWERED_COUNT);
+    rows.set(peer, UNANSWERED_COUNT, unansweredCount);
+    rows.set(peer, WOKEN_MS, nowMs);
+    rows.set(peer, NEEDED_UNTIL_MS, nowMs + NEEDED_MS);
+    rows.set(peer, NEEDED_WEIGHT, isInSameIsp ? SAME_ISP_WEIGHT : SERVER_WEIGHT);
+    requests.add(new WakeRequest(members.getPeerId(peer), records.getWakeShardId(peer), shardId));
+  }
+
   /** Returns the first piece for which the viewer lacks a near source, or -1 if it is not soon. */
-  private int findUncoveredPiece(Member viewer, Demand demand) {
+  private int findUncoveredPiece(int viewer, Demand demand) {
     int intervalMs =
         demand.cadence() == null ? Timing.PIECE_DEADLINE_MS : demand.cadence().intervalMs();
     int piece =
-        viewer.cache.isCopier && viewer.account.leases.length == 0
+        playbacks.isCopier(viewer) && leases.getFirst(viewer) == NONE
             ? demand.getEndPiece() + WAKE_PIECE_COUNT
             : -1;
-    for (Lease lease : viewer.account.leases) {
-      if (lease.isRetired || !ranker.isRenewable(lease)) {
+    for (int lease = leases.getFirst(viewer); lease != NONE; lease = leases.getNext(lease)) {
+      int source = leases.getSource(lease);
+      if (leases.isRetired(lease) || !ranker.isRenewable(lease)) {
         continue;
       }
-      Member source = lease.source;
       if (ranker.isCostly(source)) {
         return demand.firstPiece() + WAKE_PIECE_COUNT;
       }
@@ -163,20 +238,21 @@ final class WakePlanner {
   }
 
   /** Returns the lowest score of the viewer's sources that hold {@code piece}, servers aside. */
-  private float findLeasedScore(Member viewer, Demand demand, int piece) {
+  private float findLeasedScore(int viewer, Demand demand, int piece) {
     float score = ranker.getServerPrice();
-    for (Lease lease : viewer.account.leases) {
-      if (!lease.isRetired
+    for (int lease = leases.getFirst(viewer); lease != NONE; lease = leases.getNext(lease)) {
+      int source = leases.getSource(lease);
+      if (!leases.isRetired(lease)
           && ranker.isRenewable(lease)
-          && lease.source.hasPiece(demand.titleId(), piece)) {
-        score = Math.min(score, ranker.scoreSource(lease.source));
+          && holdings.hasPiece(source, demand.titleId(), piece)) {
+        score = Math.min(score, ranker.scoreSource(source));
       }
     }
     return score;
   }
 
-  private static boolean isGrowing(Member source, int titleId, int endPiece) {
-    return source.cache.fetchedTitleId == titleId
-        && Math.abs(source.cache.fetchedPiece - endPiece) <= WAKE_PIECE_COUNT;
+  private boolean isGrowing(int source, int titleId, int endPiece) {
+    return playbacks.getFetchedTitleId(source) == titleId
+        && Math.abs(playbacks.getFetchedPiece(source) - endPiece) <= WAKE_PIECE_COUNT;
   }
 }

@@ -2,11 +2,11 @@ package com.sowatch.core.runtime;
 
 import com.sowatch.core.Batch;
 import com.sowatch.core.Sender;
-import com.sowatch.core.Shard;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.admission.Admission;
 import com.sowatch.core.admission.AdmissionController.Standing;
 import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.shard.Shard;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Reply;

@@ -2,103 +2,199 @@ package com.sowatch.core.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.core.member.Member;
+import com.sowatch.alto.CostScale;
+import com.sowatch.alto.MapTopology;
+import com.sowatch.alto.Topology;
+import com.sowatch.core.flat.ListColumn;
+import com.sowatch.core.flat.RowLayout;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.member.MemberLayout;
+import com.sowatch.core.member.Members;
+import com.sowatch.core.member.PieceRanges;
+import com.sowatch.protocol.Endpoint;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class HolderIndexTest {
-  private record Range(HolderIndex.Entry entry, int start, int end) {}
+  private static final int GROUP_COUNT = 50_000;
 
-  private final HolderIndex index = new HolderIndex();
+  /** The positions have a table of their own, whose rows have the members' indexes. */
+  private static final RowLayout LAYOUT = new RowLayout();
+
+  private static final ListColumn POSITIONS = LAYOUT.addSegment(2).addList(10);
+
+  private record Holder(int member, List<Long> ranges) {}
+
+  /** An address's low bits are its group, and groups are in the order of their codes. */
+  private record LinearTopology() implements Topology {
+    @Override
+    public long getVersion() {
+      return 1;
+    }
+
+    @Override
+    public int getGroupCount() {
+      return GROUP_COUNT;
+    }
+
+    @Override
+    public int findGroup(long addressHigh, long addressLow) {
+      return (int) addressLow;
+    }
+
+    @Override
+    public float getCost(int sourceGroup, int viewerGroup) {
+      return 1;
+    }
+
+    @Override
+    public CostScale getCostScale() {
+      return MapTopology.EMPTY.getCostScale();
+    }
+
+    @Override
+    public int getLocalityCode(int group) {
+      return group << 16;
+    }
+
+    @Override
+    public boolean hasSameLocations(Topology other) {
+      return true;
+    }
+
+    @Override
+    public String getGroupName(int group) {
+      return "group";
+    }
+
+    @Override
+    public String getIspName(int group) {
+      return "isp";
+    }
+  }
+
+  /** One trie and its members. */
+  private static final class Trie {
+    final Rows rows = new Rows(MemberLayout.ROW, 0);
+    final Members members = new Members(rows, 0);
+    final Locator locator = new Locator(rows, members, new LinearTopology());
+    final Rows positionRows = new Rows(LAYOUT, 0);
+    final HolderIndex index = new HolderIndex(positionRows, POSITIONS, locator);
+    final int root = index.addTrie(0);
+
+    int addHolder(int group, List<Long> ranges) {
+      int holder = members.addMember(members.getCount());
+      positionRows.addRow();
+      members.replaceAddress(holder, new Endpoint(0, group, 0));
+      index.addHolder(holder, ranges.size());
+      for (int i = 0; i < ranges.size(); i++) {
+        index.addRange(root, holder, i, ranges.get(i), 0);
+      }
+      return holder;
+    }
+
+    /** Returns the groups that a search visits, if each is an acceptable candidate. */
+    List<Integer> searchGroups(int group, int firstPiece) {
+      List<Integer> groups = new ArrayList<>();
+      index.search(
+          root,
+          (long) group << 47,
+          firstPiece,
+          firstPiece + 1,
+          (holder, _) -> groups.add(locator.locateMember(holder)));
+      return groups;
+    }
+  }
 
   @Property(tries = 30, seed = "2")
   void findsExactlyTheCoveringRangesThroughSplitsAndMerges(@ForAll long seed) {
     var random = new SplittableRandom(seed);
-    HolderIndex holders = new HolderIndex();
-    List<Range> ranges = new ArrayList<>();
+    var trie = new Trie();
+    List<Holder> holders = new ArrayList<>();
     for (int step = 0; step < 3_000; step++) {
-      int start = random.nextInt(100);
-      int end = start + 1 + random.nextInt(20);
-      if (ranges.isEmpty() || random.nextInt(3_000) > step + 600) {
-        ranges.add(
-            new Range(
-                holders.addRange(
-                    createHolder(random.nextLong() >>> random.nextInt(1, 40)), start, end),
-                start,
-                end));
-      } else {
-        HolderIndex.Entry entry = ranges.remove(random.nextInt(ranges.size())).entry();
-        if (random.nextBoolean()) {
-          HolderIndex.removeRange(entry);
-        } else {
-          HolderIndex.updateRange(entry, start, end);
-          ranges.add(new Range(entry, start, end));
+      long range = createRange(random);
+      int start = PieceRanges.getStart(range);
+      if (holders.isEmpty() || random.nextInt(3_000) > step + 600) {
+        // The ranges of one holder share a key, so many of them fill a leaf that cannot split.
+        List<Long> ranges = new ArrayList<>(List.of(range));
+        for (int count = step % 500 == 0 ? 100 : random.nextInt(8) / 7; count > 0; count--) {
+          ranges.add(createRange(random));
         }
+        int group = random.nextInt(GROUP_COUNT) >> random.nextInt(16);
+        holders.add(new Holder(trie.addHolder(group, ranges), ranges));
+      } else if (random.nextBoolean()) {
+        trie.index.removeHolder(holders.remove(random.nextInt(holders.size())).member(), _ -> {});
+      } else {
+        Holder holder = holders.get(random.nextInt(holders.size()));
+        int index = random.nextInt(holder.ranges().size());
+        holder.ranges().set(index, range);
+        trie.index.updateRange(holder.member(), index, start, PieceRanges.getEnd(range));
       }
       if (step % 20 == 0) {
-        Set<HolderIndex.Entry> found = new HashSet<>();
-        holders.search(random.nextLong() >>> 1, start, start + 2, (entry, _) -> !found.add(entry));
-        assertThat(found)
-            .isEqualTo(
-                new HashSet<>(
-                    ranges.stream()
-                        .filter(range -> range.start() <= start && range.end() >= start + 2)
-                        .map(Range::entry)
-                        .toList()));
+        List<Integer> found = new ArrayList<>();
+        trie.index.search(
+            trie.root,
+            random.nextLong() >>> 1,
+            start,
+            start + 2,
+            (holder, _) -> !found.add(holder));
+        assertThat(found.stream().sorted().toList()).isEqualTo(listCoveringHolders(holders, start));
       }
     }
+    List<Integer> emptyRoots = new ArrayList<>();
+    holders.add(new Holder(trie.addHolder(0, List.of(createRange(random))), List.of()));
+    holders.forEach(holder -> trie.index.removeHolder(holder.member(), emptyRoots::add));
+    assertThat(emptyRoots).containsExactly(trie.root);
   }
 
   @Test
   void visitsABoundedNumberOfTheNearestRangesInALargeSwarm() {
-    for (long i = 0; i < 100_000; i++) {
-      index.addRange(createHolder(i << 40), 0, 10);
+    var trie = new Trie();
+    for (int i = 0; i < 2 * GROUP_COUNT; i++) {
+      trie.addHolder(i / 2, List.of(PieceRanges.packRange(0, 0, 10)));
     }
-    List<Long> keys = new ArrayList<>();
-    index.search(
-        50_000L << 40, 3, 4, (entry, _) -> keys.add(entry.holder.location.localityKey >> 40));
 
-    assertThat(keys)
+    assertThat(trie.searchGroups(25_000, 3))
         .hasSizeLessThan(300)
-        .contains(50_000L)
-        .allMatch(key -> Math.abs(key - 50_000) < 512);
+        .contains(25_000)
+        .allMatch(group -> Math.abs(group - 25_000) < 256);
   }
 
   @Test
   void findsTheOnlyHolderThatIsAheadInALargeSwarm() {
-    for (long i = 0; i < 100_000; i++) {
-      index.addRange(createHolder(i << 40), 0, i == 99_000 ? 11 : 10);
+    var trie = new Trie();
+    for (int i = 0; i < 2 * GROUP_COUNT; i++) {
+      trie.addHolder(i / 2, List.of(PieceRanges.packRange(0, 0, i == 99_000 ? 11 : 10)));
     }
-    List<Long> keys = new ArrayList<>();
-    index.search(0, 10, 11, (entry, _) -> keys.add(entry.holder.location.localityKey >> 40));
 
-    assertThat(keys).containsExactly(99_000L);
+    assertThat(trie.searchGroups(0, 10)).containsExactly(49_500);
   }
 
   @Test
   void visitsTheRangesBelowTheLimitLowestScoreFirst() {
+    var trie = new Trie();
     for (int end : new int[] {40, 20, 60, 10, 50, 30}) {
-      index.addRange(createHolder(end), 0, end);
+      trie.addHolder(end, List.of(PieceRanges.packRange(0, 0, end)));
     }
-    List<Long> keys = new ArrayList<>();
-    index.search(
+    List<Integer> groups = new ArrayList<>();
+
+    trie.index.search(
+        trie.root,
         0,
         0,
         1,
         new HolderIndex.Visitor() {
           @Override
-          public boolean visitRange(HolderIndex.Entry entry, float score) {
-            return keys.add(entry.holder.location.localityKey);
+          public boolean visitRange(int holder, float score) {
+            return groups.add(trie.locator.locateMember(holder));
           }
 
           @Override
-          public float scoreRange(HolderIndex.Entry entry, int location, int endPiece) {
+          public float scoreRange(int group, int endPiece) {
             return endPiece / 100f;
           }
 
@@ -108,12 +204,21 @@ class HolderIndexTest {
           }
         });
 
-    assertThat(keys).containsExactly(10L, 20L, 30L, 40L);
+    assertThat(groups).containsExactly(10, 20, 30, 40);
   }
 
-  private static Member createHolder(long localityKey) {
-    Member holder = new Member(localityKey, 0);
-    holder.location.localityKey = localityKey;
-    return holder;
+  private static List<Integer> listCoveringHolders(List<Holder> holders, int start) {
+    return holders.stream()
+        .flatMap(holder ->
+            holder.ranges().stream()
+                .filter(range ->
+                    PieceRanges.getStart(range) <= start && PieceRanges.getEnd(range) >= start + 2)
+                .map(_ -> holder.member()))
+        .toList();
+  }
+
+  private static long createRange(SplittableRandom random) {
+    int start = random.nextInt(100);
+    return PieceRanges.packRange(0, start, start + 1 + random.nextInt(20));
   }
 }

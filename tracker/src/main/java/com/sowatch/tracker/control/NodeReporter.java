@@ -1,9 +1,9 @@
 package com.sowatch.tracker.control;
 
 import com.sowatch.core.ServerContact;
-import com.sowatch.core.Shard;
 import com.sowatch.core.ShardContact;
 import com.sowatch.core.runtime.ThreadLoad;
+import com.sowatch.core.shard.Shard;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.replication.ReplicationHost;

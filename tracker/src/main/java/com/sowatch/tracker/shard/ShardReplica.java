@@ -44,7 +44,6 @@ final class ShardReplica implements StateMachine {
   /** Incomplete while the group is starting, during which this node may already be elected. */
   private final CompletableFuture<Replica> replica = new CompletableFuture<>();
 
-
   ShardReplica(int shardId, int nodeId, ServingThread thread, ShardObserver observer) {
     this.shardId = shardId;
     this.nodeId = nodeId;

@@ -4,13 +4,13 @@ import static com.sowatch.tracker.shard.DataPlaneCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sowatch.core.Shard;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.ShardStatistics;
 import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.core.runtime.NodeContext;
+import com.sowatch.core.shard.Shard;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.CacheAdvice;

@@ -1,0 +1,153 @@
+package com.sowatch.core.assignment;
+
+import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.index.Locator;
+import com.sowatch.core.index.Swarm;
+import com.sowatch.core.lease.Leases;
+import com.sowatch.core.member.Playbacks;
+import com.sowatch.core.member.Supplies;
+import com.sowatch.core.ranking.Ranker;
+import com.sowatch.core.state.MemberTables;
+import com.sowatch.core.table.RecordWriter;
+import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.Cadence;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeExtension;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.SourceList;
+import java.util.List;
+import java.util.Set;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the demand in an exchange with a list, range extensions or a refusal. */
+public final class ListService {
+  /** The answer to one demand. */
+  public record Answer(
+      @Nullable SourceList list, List<RangeExtension> extensions, @Nullable Refusal refusal) {
+    public static final Answer NONE = new Answer(null, List.of(), null);
+
+    static Answer refuse(RefusalReason reason, int retryAfterMs) {
+      return new Answer(null, List.of(), new Refusal(reason, retryAfterMs));
+    }
+  }
+
+  private static final int SHORT_RETRY_MS = 250;
+  private static final int NO_SOURCE_RETRY_MS = 1_000;
+  private static final int WITHDRAWN_RETRY_MS = 30_000;
+
+  private final RecordWriter writer;
+  private final Supplies supplies;
+  private final Playbacks playbacks;
+  private final Leases leases;
+  private final Locator locator;
+  private final Ranker ranker;
+  private final Assigner assigner;
+  private Set<Integer> withdrawnTitleIds = Set.of();
+
+  /** The highest version that any leader of this shard has served. */
+  private long committedMapVersion;
+
+  private long warmUpEndMs;
+
+  public ListService(
+      ShardTable table, MemberTables tables, Locator locator, Ranker ranker, Assigner assigner) {
+    writer = tables.writer;
+    supplies = tables.supplies;
+    playbacks = tables.playbacks;
+    leases = tables.leases;
+    this.locator = locator;
+    this.ranker = ranker;
+    this.assigner = assigner;
+    table.forEachRecord(
+        ShardTable.Kind.MAP_VERSION, (_, value) -> committedMapVersion = value.getLong());
+    recordMapVersion();
+  }
+
+  public long getCommittedMapVersion() {
+    return committedMapVersion;
+  }
+
+  /** Logs the active map version, ahead of any list that is built from it. */
+  public void recordMapVersion() {
+    if (locator.getTopology().getVersion() > committedMapVersion) {
+      committedMapVersion = locator.getTopology().getVersion();
+      writer.putRecord(ShardTable.Kind.MAP_VERSION, 0, Long.BYTES).putLong(committedMapVersion);
+    }
+  }
+
+  public void setPolicy(ShardPolicy policy) {
+    withdrawnTitleIds = policy.withdrawnTitleIds();
+    ranker.setPolicy(policy);
+  }
+
+  /**
+   * Until {@code endMs}, a source's silence says nothing about it, because the leader was not
+   * listening. Replacing such sources would turn a failover into a server spike.
+   */
+  public void startWarmUp(long endMs) {
+    warmUpEndMs = endMs;
+  }
+
+  public Answer answerDemand(int viewer, Purpose purpose, Demand demand, Swarm swarm, long nowMs) {
+    if (!withdrawnTitleIds.isEmpty() && withdrawnTitleIds.contains(demand.titleId())) {
+      return Answer.refuse(RefusalReason.TITLE_WITHDRAWN, WITHDRAWN_RETRY_MS);
+    }
+    Cadence cadence = demand.cadence();
+    if (cadence != null && !demand.isUrgent() && purpose != Purpose.REPAIR) {
+      playbacks.updateOrigin(viewer, demand.firstPiece(), cadence, nowMs);
+    }
+    ranker.beginRequest(viewer, demand, swarm, nowMs);
+    boolean isHeartbeat = !purpose.isListRequest();
+    List<RangeExtension> extensions =
+        isHeartbeat && !playbacks.isCopier(viewer)
+            ? assigner.extendLeases(viewer, demand, nowMs)
+            : null;
+    if (extensions != null) {
+      return new Answer(null, extensions, null);
+    }
+    long mapVersion = locator.getTopology().getVersion();
+    if (mapVersion < Math.max(committedMapVersion, demand.minMapVersion())) {
+      return isHeartbeat ? Answer.NONE : Answer.refuse(RefusalReason.MAP_BEHIND, SHORT_RETRY_MS);
+    }
+    boolean isWarmingUp = nowMs < warmUpEndMs;
+    if (isWarmingUp
+        && (isHeartbeat || purpose == Purpose.REFRESH)
+        && hasUnheardSource(viewer, nowMs)) {
+      return isHeartbeat
+          ? Answer.NONE
+          : Answer.refuse(RefusalReason.DEFERRED, (int) Math.min(2_000, warmUpEndMs - nowMs));
+    }
+    IntArrayList selected = assigner.selectLeases(viewer, demand, swarm, purpose, nowMs);
+    if (isHeartbeat && (selected.isEmpty() || assigner.isUnchanged(viewer, selected, nowMs))) {
+      return Answer.NONE;
+    }
+    if (selected.isEmpty()) {
+      return Answer.refuse(
+          RefusalReason.NO_SOURCE, isWarmingUp ? SHORT_RETRY_MS : NO_SOURCE_RETRY_MS);
+    }
+    return new Answer(
+        assigner.issueList(viewer, demand, selected, mapVersion, nowMs), List.of(), null);
+  }
+
+  /** Repeats a heartbeat's search for {@code demand}. See {@link Assigner#seekUpgrade}. */
+  public boolean seekUpgrade(int viewer, Demand demand, Swarm swarm, long nowMs) {
+    ranker.beginRequest(viewer, demand, swarm, nowMs);
+    return assigner.seekUpgrade(viewer, nowMs);
+  }
+
+  private boolean hasUnheardSource(int viewer, long nowMs) {
+    for (int lease = leases.getFirst(viewer); lease != Rows.NONE; lease = leases.getNext(lease)) {
+      if (leases.isOfCurrentIncarnation(lease)
+          && !leases.isRetired(lease)
+          && nowMs >= supplies.getListableUntilMs(leases.getSource(lease))
+          && ranker.canStayConnected(leases.getSource(lease))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

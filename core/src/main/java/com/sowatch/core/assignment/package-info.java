@@ -1,0 +1,2 @@
+/** Deciding which leases a viewer keeps, loses and gains. */
+package com.sowatch.core.assignment;

@@ -1,0 +1,141 @@
+package com.sowatch.core.member;
+
+import com.sowatch.core.flat.FlagColumn;
+import com.sowatch.core.flat.IntColumn;
+import com.sowatch.core.flat.LongColumn;
+import com.sowatch.core.flat.RowLayout;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.flat.SparseColumn;
+import com.sowatch.core.flat.TimeColumn;
+import com.sowatch.protocol.AddressFamily;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Offer;
+import java.util.Objects;
+
+/** What each source offered this leader in its latest exchange with a fresh echo, slots aside. */
+public final class Supplies {
+  private static final int MAX_RECENT_DEMAND = 65_535;
+
+  /** A sample that is lower by more than this is of another clock, or shows drift. */
+  private static final int MAX_OFFER_DELAY_MS = 400;
+
+  private static final int OFFSET_DECAY_MS = 10;
+
+  private static final RowLayout.Segment SEGMENT = MemberLayout.SUPPLIES;
+  private static final TimeColumn LISTABLE_UNTIL_MS = SEGMENT.addTime();
+  private static final TimeColumn HEARTBEAT_DUE_MS = SEGMENT.addTime();
+  private static final TimeColumn OVERDUE_MS = SEGMENT.addTime();
+  private static final TimeColumn FOLLOWED_UNTIL_MS = SEGMENT.addTime();
+  private static final LongColumn CLOCK_OFFSET_MS = SEGMENT.addLong();
+  private static final IntColumn SLOT_KILOBITS_PER_SECOND = SEGMENT.addInt(32);
+  private static final IntColumn PORT = SEGMENT.addInt(16);
+  private static final IntColumn RECENT_DEMAND = SEGMENT.addInt(16);
+  private static final IntColumn LOAD_PERCENT = SEGMENT.addInt(7);
+  private static final FlagColumn HAS_ALTERNATE_ENDPOINT = SEGMENT.addFlag();
+
+  private final Rows rows;
+  private final Members members;
+
+  /** A dual-stack server's endpoint in the family that it does not send from. */
+  private final SparseColumn<Endpoint> alternateEndpoints;
+
+  public Supplies(Rows rows, Members members) {
+    this.rows = rows;
+    this.members = members;
+    alternateEndpoints = new SparseColumn<>(rows, HAS_ALTERNATE_ENDPOINT);
+  }
+
+  public void recordOffer(int source, Offer offer, long nowMs) {
+    rows.set(source, PORT, offer.port());
+    rows.set(source, SLOT_KILOBITS_PER_SECOND, offer.slotKilobitsPerSecond());
+    rows.set(source, LOAD_PERCENT, offer.loadPercent());
+    // A delayed offer makes the sample too low, so the offset follows a fall only slowly.
+    long sampleMs = offer.clockMs() - nowMs;
+    long excessMs = rows.get(source, CLOCK_OFFSET_MS) - OFFSET_DECAY_MS - sampleMs;
+    boolean isDelayed = excessMs > 0 && excessMs <= MAX_OFFER_DELAY_MS;
+    rows.set(source, CLOCK_OFFSET_MS, sampleMs + (isDelayed ? excessMs : 0));
+    alternateEndpoints.set(source, offer.alternateEndpoint());
+  }
+
+  /** Sets when the source will have missed a heartbeat, and when also its repetition. */
+  public void expectHeartbeat(int source, long dueMs, long overdueMs) {
+    rows.set(source, HEARTBEAT_DUE_MS, dueMs);
+    rows.set(source, OVERDUE_MS, overdueMs);
+  }
+
+  public long getHeartbeatDueMs(int source) {
+    return rows.get(source, HEARTBEAT_DUE_MS);
+  }
+
+  /** Returns whether a viewer is so close behind that it needs each new piece reported. */
+  public boolean isFollowed(int source, long nowMs) {
+    return nowMs < rows.get(source, FOLLOWED_UNTIL_MS);
+  }
+
+  public void setFollowedUntilMs(int source, long timeMs) {
+    rows.set(source, FOLLOWED_UNTIL_MS, timeMs);
+  }
+
+  public long getListableUntilMs(int source) {
+    return rows.get(source, LISTABLE_UNTIL_MS);
+  }
+
+  public void setListableUntilMs(int source, long timeMs) {
+    rows.set(source, LISTABLE_UNTIL_MS, timeMs);
+  }
+
+  /** Ends the source's listing at {@code timeMs}, unless it ends earlier. */
+  public void shortenListing(int source, long timeMs) {
+    setListableUntilMs(source, Math.min(getListableUntilMs(source), timeMs));
+  }
+
+  public boolean isOverdue(int source, long nowMs) {
+    return nowMs >= rows.get(source, OVERDUE_MS);
+  }
+
+  public int getPort(int source) {
+    return rows.get(source, PORT);
+  }
+
+  /** Returns 0 if the source takes only leases of whole slots. */
+  public int getSlotKilobitsPerSecond(int source) {
+    return rows.get(source, SLOT_KILOBITS_PER_SECOND);
+  }
+
+  public int getLoadPercent(int source) {
+    return rows.get(source, LOAD_PERCENT);
+  }
+
+  /** Returns the time on the source's clock, too low by the delay of a recent exchange. */
+  public long toSourceMs(int source, long leaderMs) {
+    return leaderMs + rows.get(source, CLOCK_OFFSET_MS);
+  }
+
+  public void addRecentDemand(int source, int weight) {
+    rows.set(
+        source,
+        RECENT_DEMAND,
+        Math.min(rows.get(source, RECENT_DEMAND) + weight, MAX_RECENT_DEMAND));
+  }
+
+  public int takeRecentDemand(int source) {
+    int demand = rows.get(source, RECENT_DEMAND);
+    rows.set(source, RECENT_DEMAND, 0);
+    return demand;
+  }
+
+  public boolean isReachableFrom(int source, AddressFamily viewerFamily) {
+    if (members.getFamily(source) == viewerFamily) {
+      return true;
+    }
+    Endpoint alternate = alternateEndpoints.get(source);
+    return alternate != null && alternate.getFamily() == viewerFamily;
+  }
+
+  /** Returns where a viewer connects to a source that {@link #isReachableFrom} its family. */
+  public Endpoint getEndpoint(int source, AddressFamily viewerFamily) {
+    return members.getFamily(source) == viewerFamily
+        ? members.getEndpoint(source, getPort(source))
+        : Objects.requireNonNull(alternateEndpoints.get(source));
+  }
+}

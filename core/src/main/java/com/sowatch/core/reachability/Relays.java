@@ -1,0 +1,77 @@
+package com.sowatch.core.reachability;
+
+import static com.sowatch.core.flat.Rows.NEVER;
+
+import com.sowatch.core.flat.FlagColumn;
+import com.sowatch.core.flat.IntColumn;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.flat.SparseColumn;
+import com.sowatch.core.member.MemberLayout;
+import com.sowatch.protocol.Capabilities;
+import com.sowatch.protocol.Connectivity;
+import com.sowatch.protocol.Exchange;
+
+/** Each member's part in relayed paths. Nothing here is logged: each exchange restates it. */
+public final class Relays {
+  /** A circuit also fails by its source or by a pair, so only a run of failures means the relay. */
+  private static final int MAX_FAILURE_COUNT = 4;
+
+  private static final int SUSPENSION_MS = 120_000;
+
+  private static final IntColumn SLOT_COUNT = MemberLayout.RELAYS.addInt(16);
+  private static final FlagColumn CAN_DIAL = MemberLayout.RELAYS.addFlag();
+  private static final FlagColumn HAS_FAILURES = MemberLayout.RELAYS.addFlag();
+
+  private static final class Failures {
+    /** The circuits of different viewers that have failed since the last delivery. */
+    int count;
+
+    long lastViewerId;
+    long suspendedUntilMs = NEVER;
+  }
+
+  private final Rows rows;
+  private final SparseColumn<Failures> failuresByRelay;
+
+  public Relays(Rows rows) {
+    this.rows = rows;
+    failuresByRelay = new SparseColumn<>(rows, HAS_FAILURES);
+  }
+
+  public void updateMember(int member, Exchange exchange) {
+    Connectivity connectivity = exchange.connectivity();
+    rows.set(member, CAN_DIAL, exchange.hasCapability(Capabilities.RELAYED_PATHS));
+    rows.set(member, SLOT_COUNT, connectivity == null ? 0 : connectivity.relaySlotCount());
+  }
+
+  /** Returns whether the member can be an end of a relayed path. */
+  public boolean canDial(int member) {
+    return rows.get(member, CAN_DIAL);
+  }
+
+  /** Returns the transfers that the peer can forward at once. */
+  public int getSlotCount(int peer) {
+    return rows.get(peer, SLOT_COUNT);
+  }
+
+  /** A suspended relay gets no new circuit. Its standing as a source is not affected. */
+  public boolean isSuspended(int relay, long nowMs) {
+    Failures failures = failuresByRelay.get(relay);
+    return failures != null && nowMs < failures.suspendedUntilMs;
+  }
+
+  public void recordFailure(int relay, long viewerId, long nowMs) {
+    Failures failures = failuresByRelay.getOrAdd(relay, Failures::new);
+    if (viewerId != failures.lastViewerId && ++failures.count >= MAX_FAILURE_COUNT) {
+      failures.suspendedUntilMs = nowMs + SUSPENSION_MS;
+    }
+    failures.lastViewerId = viewerId;
+  }
+
+  public void recordDelivery(int relay) {
+    Failures failures = failuresByRelay.get(relay);
+    if (failures != null) {
+      failures.count = 0;
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package com.sowatch.core.reputation;
+
+import static com.sowatch.core.flat.Rows.NEVER;
+
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.flat.TimeColumn;
+import com.sowatch.core.member.MemberLayout;
+import com.sowatch.core.member.Members;
+import com.sowatch.core.reachability.FailedPairs;
+import com.sowatch.core.table.RecordWriter;
+import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.Hashing;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+
+/**
+ * Logs each peer's {@link Reputation} and {@link FailedPairs}, with the times that they have left.
+ * The record is stored like a {@link LeaseHistories lease history}, from which its odd length tells
+ * it apart.
+ */
+public final class FailureRecords {
+  /** A new leader adds about this much to the times of a peer that is not silent. */
+  private static final int REFRESH_INTERVAL_MS = 8_000;
+
+  private static final Reputation NO_REPUTATION = new Reputation();
+
+  /** When the peer's record is next rewritten; never if it has none. */
+  private static final TimeColumn REFRESH_MS = MemberLayout.FAILURE_RECORDS.addTime();
+
+  private final Rows rows;
+  private final Members members;
+  private final Reputations reputations;
+  private final FailedPairs failedPairs;
+  private final RecordWriter writer;
+
+  public FailureRecords(
+      Rows rows,
+      Members members,
+      Reputations reputations,
+      FailedPairs failedPairs,
+      RecordWriter writer) {
+    this.rows = rows;
+    this.members = members;
+    this.reputations = reputations;
+    this.failedPairs = failedPairs;
+    this.writer = writer;
+  }
+
+  public static boolean isFailureRecord(ByteBuffer value) {
+    return value.remaining() % 2 == 1;
+  }
+
+  /** The id is stored inverted. */
+  public static long readPeerId(ByteBuffer value) {
+    return ~value.getLong();
+  }
+
+  /** Reads what follows the peer's id in the record. */
+  public void loadRecord(int peer, ByteBuffer value, long nowMs) {
+    rows.set(peer, REFRESH_MS, nowMs);
+    reputations.setReputation(peer, Reputation.decode(value, nowMs));
+    failedPairs.decodePairs(peer, value, nowMs);
+  }
+
+  /** Call for each exchange, or a later leader would restart the member's backoff. */
+  public void refreshRecord(int member, long nowMs) {
+    long refreshMs = rows.get(member, REFRESH_MS);
+    if (refreshMs != NEVER && nowMs >= refreshMs) {
+      writeRecord(member, nowMs);
+    }
+  }
+
+  /** Deletes the record instead if nothing is left to store. A server has none. */
+  public void writeRecord(int source, long nowMs) {
+    if (members.isServer(source)) {
+      return;
+    }
+    Reputation reputation =
+        Objects.requireNonNullElse(reputations.findReputation(source), NO_REPUTATION);
+    ByteBuffer pairs = failedPairs.encodePairs(source, nowMs);
+    if (!reputation.hasReporter() && !pairs.hasRemaining()) {
+      deleteRecord(source);
+      return;
+    }
+    rows.set(source, REFRESH_MS, nowMs + REFRESH_INTERVAL_MS);
+    int length = Long.BYTES + Reputation.ENCODED_BYTES + pairs.remaining();
+    ByteBuffer value =
+        writer.putRecord(ShardTable.Kind.SHARED_ENDPOINT, computeKey(source), length);
+    reputation.encode(value.putLong(~members.getPeerId(source)), nowMs);
+    value.put(pairs);
+  }
+
+  public void deleteRecord(int peer) {
+    if (rows.get(peer, REFRESH_MS) != NEVER) {
+      rows.set(peer, REFRESH_MS, NEVER);
+      writer.deleteRecord(ShardTable.Kind.SHARED_ENDPOINT, computeKey(peer));
+    }
+  }
+
+  private long computeKey(int peer) {
+    return ~Hashing.mixBits(members.getPeerId(peer));
+  }
+}

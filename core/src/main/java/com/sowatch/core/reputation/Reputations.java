@@ -1,0 +1,98 @@
+package com.sowatch.core.reputation;
+
+import static com.sowatch.core.flat.Rows.NONE;
+
+import com.sowatch.core.flat.FlagColumn;
+import com.sowatch.core.flat.RowLayout;
+import com.sowatch.core.flat.Rows;
+import com.sowatch.core.flat.SparseColumn;
+import com.sowatch.core.member.MemberLayout;
+import com.sowatch.core.member.Members;
+import com.sowatch.core.reachability.Paths;
+import com.sowatch.protocol.FailureKind;
+import org.jspecify.annotations.Nullable;
+
+/** What failure reports have said of each source, and of each viewer that sent them. */
+public final class Reputations {
+  private static final RowLayout.Segment SEGMENT = MemberLayout.REPUTATIONS;
+  private static final FlagColumn HAS_REPUTATION = SEGMENT.addFlag();
+  private static final FlagColumn HAS_AVOIDED_SOURCES = SEGMENT.addFlag();
+  private static final FlagColumn HAS_REPORTER_HISTORY = SEGMENT.addFlag();
+
+  private final Members members;
+  private final Paths paths;
+  private final SparseColumn<Reputation> reputations;
+  private final SparseColumn<AvoidedSources> avoidedSources;
+  private final SparseColumn<ReporterHistory> reporterHistories;
+
+  public Reputations(Rows rows, Members members, Paths paths) {
+    this.members = members;
+    this.paths = paths;
+    reputations = new SparseColumn<>(rows, HAS_REPUTATION);
+    avoidedSources = new SparseColumn<>(rows, HAS_AVOIDED_SOURCES);
+    reporterHistories = new SparseColumn<>(rows, HAS_REPORTER_HISTORY);
+  }
+
+  public boolean isBackedOff(int source, long nowMs) {
+    Reputation reputation = reputations.get(source);
+    return reputation != null && reputation.isBackedOff(nowMs);
+  }
+
+  /** Returns whether the source has been backed off since its last success. */
+  public boolean isOnProbation(int source) {
+    Reputation reputation = reputations.get(source);
+    return reputation != null && reputation.isOnProbation();
+  }
+
+  public void recordFailure(int source, int reporter, long nowMs) {
+    reputations.getOrAdd(source, Reputation::new).recordFailure(members.getPeerId(reporter), nowMs);
+  }
+
+  public void recordSuccess(int source, long nowMs) {
+    Reputation reputation = reputations.get(source);
+    if (reputation != null && !reputation.isBackedOff(nowMs)) {
+      forgetFailures(source);
+    }
+  }
+
+  public void forgetFailures(int source) {
+    reputations.set(source, null);
+  }
+
+  public boolean isAvoiding(int viewer, int source, long nowMs) {
+    AvoidedSources avoided = avoidedSources.get(viewer);
+    return avoided != null
+        && avoided.containsSource(source, paths.findPathResetMs(viewer, source), nowMs);
+  }
+
+  public @Nullable AvoidedSources findAvoidedSources(int viewer) {
+    return avoidedSources.get(viewer);
+  }
+
+  public void avoidSource(int viewer, int source, FailureKind kind, long nowMs) {
+    avoidedSources
+        .getOrAdd(viewer, () -> new AvoidedSources(members))
+        .addSource(source, kind, nowMs);
+  }
+
+  /** Records a viewer's report, and returns whether it counts against the source now. */
+  public boolean recordReport(int viewer, int source, FailureKind kind, long nowMs) {
+    return reporterHistories
+        .getOrAdd(viewer, () -> new ReporterHistory(members))
+        .recordFailure(source, kind, nowMs);
+  }
+
+  /** See {@link ReporterHistory#recordDelivery}. */
+  public int recordDelivery(int viewer, int source, boolean isTimely, long nowMs) {
+    ReporterHistory history = reporterHistories.get(viewer);
+    return history == null ? NONE : history.recordDelivery(source, isTimely, nowMs);
+  }
+
+  @Nullable Reputation findReputation(int source) {
+    return reputations.get(source);
+  }
+
+  void setReputation(int source, Reputation reputation) {
+    reputations.set(source, reputation);
+  }
+}

@@ -1,0 +1,2 @@
+/** The tables of a shard's leader, and how a term fills them from the replicated records. */
+package com.sowatch.core.state;
