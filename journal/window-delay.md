@@ -18,7 +18,7 @@ The dating is taken 60 ms after the earliest possible decision, or at the arriva
 
 - The clock margin is the median of the last three errors, and expires after 60 s. Real drift repeats with every list, and still leads to whole slots.
 - The shard follows a fall of a source's clock offset by 10 ms an exchange, up to 400 ms. A delayed offer made all tickets of the next seconds look late.
-- Whole slots now depend on the round trip to the sources. **Wrong guess:** that the rule for round trips could simply go. It had also protected viewers on long paths, where slow start takes most of a window; `SlowPathTest` showed that.
+- Whole slots now need a long round trip to both the tracker and the sources. **Wrong guess:** that the rule for round trips could simply go. It had also protected viewers on long paths, where slow start takes most of a window; `SlowPathTest` showed that.
 
 ## Numbers
 `sim`, `homes-sample` with 20,000 viewers and 400 titles, seed 1, without relays, one run each. The runs before are of 120 s, and those after of 60 s; the first row shows what that changes.
@@ -28,5 +28,7 @@ The dating is taken 60 ms after the earliest possible decision, or at the arriva
 | No delay | 25.6 (4.1) | 25.7 (4.2), measured without this change |
 | `commit_delay: 250ms` | 32.0 (7.4) | 25.9 (4.4) |
 | 30% of datagrams delayed by up to 300 ms | 28.8 (5.6) | 26.2 (4.4) |
+
+From a delay of about 350 ms, the fetcher's own estimate takes the path for a long one, and the viewer still asks for whole slots.
 
 The parts were not measured one by one. The commit's row cannot depend on the two filters, since that delay is constant.

@@ -27,8 +27,11 @@ final class WindowTiming {
    */
   private static final int MAX_LATENESS_MS = 60;
 
-  /** On a longer path, slow start takes too much of a window. */
-  private static final int MAX_SOURCE_ROUND_TRIP_MS = 200;
+  /**
+   * On a longer path, slow start takes too much of a window. Trackers and sources must both show
+   * it.
+   */
+  private static final int MAX_ROUND_TRIP_MS = 200;
 
   private static final int MAX_CLOCK_MARGIN_MS = 120;
   private static final int CLOCK_ERROR_VALIDITY_MS = 60_000;
@@ -146,7 +149,7 @@ final class WindowTiming {
         || queue.getMaxLeadMs() < 2 * LeaseWindow.FRAME_MS
         || isLinkSlow
         || clockMarginMs > MAX_CLOCK_MARGIN_MS
-        || queue.link.getSourceRoundTripMs() > MAX_SOURCE_ROUND_TRIP_MS) {
+        || Math.min(trackerRoundTripMs, queue.link.getSourceRoundTripMs()) > MAX_ROUND_TRIP_MS) {
       return null;
     }
     int pieceBytes = queue.title.pieceBytes();

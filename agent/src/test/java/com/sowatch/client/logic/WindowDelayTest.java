@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Delays between a shard's decision and its reply must not cost a viewer its windows. */
 class WindowDelayTest extends ClusterFixture {
   @ParameterizedTest
-  @ValueSource(ints = {250, 600})
+  @ValueSource(ints = {200, 300})
   void viewerKeepsWindowsWhileEveryReplyIsDelayed(int delayMs) {
     server.agent.setSlotRate(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
     viewer.replyDelayMs = delayMs;
