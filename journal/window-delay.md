@@ -29,6 +29,6 @@ The dating is taken 60 ms after the earliest possible decision, or at the arriva
 | `commit_delay: 250ms` | 32.0 (7.4) | 25.9 (4.4) |
 | 30% of datagrams delayed by up to 300 ms | 28.8 (5.6) | 26.2 (4.4) |
 
-From a delay of about 350 ms, the fetcher's own estimate takes the path for a long one, and the viewer still asks for whole slots.
+From a delay of 400 ms, the fetcher's own estimate takes the path for a long one, and the viewer still asks for whole slots.
 
 The parts were not measured one by one. The commit's row cannot depend on the two filters, since that delay is constant.
