@@ -12,6 +12,14 @@ public interface Messenger {
   void registerHandler(String name, Handler handler);
 
   /**
+   * Like {@link #registerHandler}, for a handler that takes microseconds and never blocks. It may
+   * run on the event loop, which saves a thread's wake-up.
+   */
+  default void registerNonBlockingHandler(String name, Handler handler) {
+    registerHandler(name, handler);
+  }
+
+  /**
    * Sends a request, at most once and without blocking; {@code nodeId} may be this node. The future
    * completes on a messenger thread. It fails with {@link ReplicationException} if the node is
    * unreachable or overloaded, the timeout passes, a size is exceeded or the handler fails.

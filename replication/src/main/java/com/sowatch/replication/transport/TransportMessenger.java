@@ -28,6 +28,15 @@ public final class TransportMessenger implements Messenger {
 
   @Override
   public void registerHandler(String name, Handler handler) {
+    registerHandler(name, handler, executor);
+  }
+
+  @Override
+  public void registerNonBlockingHandler(String name, Handler handler) {
+    registerHandler(name, handler, Runnable::run);
+  }
+
+  private void registerHandler(String name, Handler handler, Executor handlerExecutor) {
     transport.registerHandler(
         NAME_PREFIX + name,
         (senderId, request) -> {
@@ -36,7 +45,7 @@ public final class TransportMessenger implements Messenger {
             throw new ReplicationException("too many requests are pending");
           }
           return CompletableFuture.completedFuture(request)
-              .thenComposeAsync(_ -> handler.handleRequest(senderId, request), executor)
+              .thenComposeAsync(_ -> handler.handleRequest(senderId, request), handlerExecutor)
               .whenComplete((_, _) -> availableBytes.release(chargedBytes));
         });
   }

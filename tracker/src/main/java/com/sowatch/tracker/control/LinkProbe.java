@@ -46,7 +46,7 @@ final class LinkProbe {
     this.messenger = messenger;
     this.electionTimeout = electionTimeout;
     this.nanoClock = nanoClock;
-    messenger.registerHandler(
+    messenger.registerNonBlockingHandler(
         PING,
         (senderId, request) -> {
           lastPingNsBySenderId.put(senderId, nanoClock.getAsLong());

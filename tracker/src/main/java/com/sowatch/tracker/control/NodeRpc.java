@@ -38,7 +38,7 @@ public final class NodeRpc implements AutoCloseable {
   }
 
   public <Q, R> void registerHandler(Method<Q, R> method, Handler<Q, R> handler) {
-    messenger.registerHandler(
+    messenger.registerNonBlockingHandler(
         method.name,
         (_, request) -> {
           var response = new CompletableFuture<byte[]>();

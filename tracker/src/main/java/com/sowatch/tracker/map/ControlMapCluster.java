@@ -57,6 +57,11 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
   }
 
   @Override
+  public void addListener(Runnable listener) {
+    plane.getStore().addListener(listener);
+  }
+
+  @Override
   public boolean isControlLeader() {
     return plane.getStore().isLeader();
   }

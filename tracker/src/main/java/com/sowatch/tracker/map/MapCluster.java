@@ -51,6 +51,9 @@ public interface MapCluster {
    */
   Map<String, String> readLocalValues(String prefix);
 
+  /** {@code listener} runs after each change of the local replica, and must not block. */
+  void addListener(Runnable listener);
+
   /** Returns a value that reflects every write completed before the call. */
   @Nullable String readLatestValue(String key) throws IOException;
 

@@ -83,13 +83,13 @@ public final class MapService implements AutoCloseable {
     new ReplicaRoutes(replica, receiver, cluster, peerClient).addRoutes(http, executor);
     new AltoRoutes(replica, synchronizer, pins)
         .addRoutes(http, new HandlerPool(executor, 16), new HandlerPool(executor, 16));
-    repeatTask("activation", 20, synchronizer::activateHead);
+    repeatOnChange("activation", 200, synchronizer::activateHead);
     repeatTask("catch-up", 100, synchronizer::fetchUpdates);
     repeatTask("health", 100, () -> synchronizer.reportHealth(publisher.getStorageProblem()));
     repeatTask("repair", 2_000, () -> synchronizer.repairHistory(store));
-    repeatTask("subscriptions", 200, this::updateFollowers);
-    repeatTask("renumbering", 200, this::renumberAfterRecovery);
-    repeatTask("cost-rules", 200, publisher::republishAmbiguousCosts);
+    repeatOnChange("subscriptions", 500, this::updateFollowers);
+    repeatOnChange("renumbering", 1_000, this::renumberAfterRecovery);
+    repeatOnChange("cost-rules", 1_000, publisher::republishAmbiguousCosts);
     repeatTask("compaction", 2_000, () -> store.compactHistory(replica.getActive()));
   }
 
@@ -189,6 +189,12 @@ public final class MapService implements AutoCloseable {
   private void repeatTask(String name, long intervalMs, RepeatingTask.Step step) {
     tasks.add(new RepeatingTask("map-" + name, Duration.ofMillis(intervalMs), step));
     tasks.getLast().start();
+  }
+
+  /** Also runs {@code step} after each change of the control table. */
+  private void repeatOnChange(String name, long intervalMs, RepeatingTask.Step step) {
+    repeatTask(name, intervalMs, step);
+    cluster.addListener(tasks.getLast()::wakeUp);
   }
 
   /** Only the control leader follows, so that an upstream server has one client. */

@@ -46,6 +46,7 @@ final class TestCluster implements AutoCloseable {
   final Map<String, String> table = new ConcurrentHashMap<>();
   final List<Node> nodes = new ArrayList<>();
   volatile int leaderIndex;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   volatile boolean hasRunningMajority = true;
   volatile boolean isCredentialValid = true;
 
@@ -209,6 +210,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
+    public void addListener(Runnable listener) {
+      listeners.add(listener);
+    }
+
+    @Override
     public boolean isControlLeader() {
       return index == leaderIndex || pauseLatch != null;
     }
@@ -288,6 +294,7 @@ final class TestCluster implements AutoCloseable {
         result = body.runAttempt(draft);
         draft.writes.forEach((key, value) -> table.compute(key, (_, _) -> value));
       }
+      listeners.forEach(Runnable::run);
       Callable<?> action = afterCommit;
       if (action != null && draft.writes.containsKey(MapPublisher.HEAD_KEY)) {
         afterCommit = null;
