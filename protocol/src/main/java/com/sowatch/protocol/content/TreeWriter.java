@@ -3,6 +3,7 @@ package com.sowatch.protocol.content;
 import static com.sowatch.protocol.content.Manifest.HASH_BYTES;
 
 import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Track;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -48,6 +49,11 @@ public final class TreeWriter {
     entryPath = index == null ? "" : index.files().get(0).path();
     pieceNodes = ByteBuffer.allocate(layout.getPieceCount() * HASH_BYTES);
     recordsOffset = writeDirectory(splitPages(index == null ? List.of() : index.files()));
+  }
+
+  /** Pieces of one block gain nothing by a tree, which could even be larger than they are. */
+  public static boolean needsTree(int pieceBytes) {
+    return pieceBytes > Title.BLOCK_BYTES;
   }
 
   /** Call once for each piece, from any thread. It does not consume {@code bytes}. */

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TreeRoot;
+import com.sowatch.protocol.content.TreeWriter;
 import com.sowatch.server.media.TitleSource;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A title that has been copied into a content directory and hashed, but that servers do not see
@@ -24,16 +26,17 @@ public final class StagedTitle implements AutoCloseable {
   private final Path contentDirectory;
   private final Path stagingPath;
   private final Manifest manifest;
-  private final StagedTree tree;
-  private final TreeRoot treeRoot;
+  private final @Nullable StagedTree tree;
+  private final @Nullable TreeRoot treeRoot;
 
-  private StagedTitle(Path contentDirectory, Path stagingPath, Manifest manifest, StagedTree tree)
+  private StagedTitle(
+      Path contentDirectory, Path stagingPath, Manifest manifest, @Nullable StagedTree tree)
       throws IOException {
     this.contentDirectory = contentDirectory;
     this.stagingPath = stagingPath;
     this.manifest = manifest;
     this.tree = tree;
-    treeRoot = tree.finishTree(manifest.getDigest());
+    treeRoot = tree == null ? null : tree.finishTree(manifest.getDigest());
   }
 
   /**
@@ -44,7 +47,10 @@ public final class StagedTitle implements AutoCloseable {
     Files.createDirectories(contentDirectory);
     Path stagingPath = contentDirectory.resolve(prefix + UUID.randomUUID() + ".staging");
     stagingPath.toFile().deleteOnExit();
-    var tree = new StagedTree(contentDirectory, prefix, source.layout(), source.index());
+    StagedTree tree =
+        TreeWriter.needsTree(source.layout().pieceBytes())
+            ? new StagedTree(contentDirectory, prefix, source.layout(), source.index())
+            : null;
     try (FileChannel output = FileChannel.open(stagingPath, CREATE_NEW, WRITE)) {
       Manifest manifest = PieceCopier.copyPieces(source, output, tree);
       TitleFile.sealFile(stagingPath, output, manifest);
@@ -88,7 +94,7 @@ public final class StagedTitle implements AutoCloseable {
     return manifest;
   }
 
-  public TreeRoot getTreeRoot() {
+  public @Nullable TreeRoot getTreeRoot() {
     return treeRoot;
   }
 
@@ -106,7 +112,9 @@ public final class StagedTitle implements AutoCloseable {
               + " holds other content, from another cluster or a lost catalogue; check --trackers,"
               + " or move that file away, and publish again");
     }
-    tree.commitTree(manifest.getDigest());
+    if (tree != null) {
+      tree.commitTree(manifest.getDigest());
+    }
     target.replaceFile(stagingPath, match);
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TreeRoot;
+import com.sowatch.protocol.content.TreeWriter;
 import com.sowatch.source.http.PieceStore.StoredTree;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.FileStamp;
@@ -77,7 +78,9 @@ public final class TreeStore {
   }
 
   void requestCheck(TitleFile file, String digest) {
-    pendingFiles.put(digest, file);
+    if (TreeWriter.needsTree(file.layout().pieceBytes())) {
+      pendingFiles.put(digest, file);
+    }
   }
 
   /** Runs the requested checks, and rebuilds the trees that fail. Call from one thread. */

@@ -366,8 +366,9 @@ public final class Publisher {
         isRequired = true;
       }
       registrations.add(title.registration);
-      if (title.staged != null) {
-        trees.put(title.registration.manifestDigest(), title.staged.getTreeRoot());
+      TreeRoot tree = title.staged == null ? null : title.staged.getTreeRoot();
+      if (tree != null) {
+        trees.put(title.registration.manifestDigest(), tree);
       }
     }
     if (isRequired && !hasReservedIds) {

@@ -7,6 +7,7 @@ import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.content.TreeRoot;
+import com.sowatch.protocol.content.TreeWriter;
 import com.sowatch.server.content.TreeStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -31,7 +32,10 @@ public final class TreePublisher {
   /** {@code names} may be empty, for every title that is not deleted. */
   public static List<Result> addTrees(AdminClient admin, Path contentDirectory, List<String> names)
       throws IOException {
-    List<CatalogueEntry> entries = selectEntries(admin, names);
+    List<CatalogueEntry> entries =
+        selectEntries(admin, names).stream()
+            .filter(entry -> TreeWriter.needsTree(entry.title().pieceBytes()))
+            .toList();
     List<Result> results = new ArrayList<>();
     Map<String, TreeRoot> trees = new HashMap<>();
     long batchStartNs = System.nanoTime();

@@ -58,8 +58,7 @@ class ContentDirectoryTest {
     assertThat(actual.toByteArray()).isEqualTo(expected);
     assertThat(content.getIntactTitleIds().stream()).containsExactly(3);
     assertThat(verifications).as("a sealed file is not hashed at startup").isEmpty();
-    assertThat(directory.toFile().list())
-        .containsExactlyInAnyOrder("3.title", "." + content.findDigest(3) + ".tree");
+    assertThat(directory.toFile().list()).containsExactly("3.title");
   }
 
   @Test
@@ -109,8 +108,7 @@ class ContentDirectoryTest {
 
     assertThatThrownBy(() -> publishTitle(2_501)).hasMessageContaining("holds other content");
     assertThat(titleFile).hasBinaryContent(expected);
-    assertThat(directory.toFile().list())
-        .containsExactlyInAnyOrder("3.title", "." + content.findDigest(3) + ".tree");
+    assertThat(directory.toFile().list()).containsExactly("3.title");
   }
 
   @Test

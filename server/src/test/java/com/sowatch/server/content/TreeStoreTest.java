@@ -35,7 +35,7 @@ class TreeStoreTest {
     try (StagedTitle staged = StagedTitle.stageTitle(source, directory, "")) {
       staged.commitUnsynced(TITLE.id());
       entry = new CatalogueEntry("film", TITLE, staged.getManifest().getDigest());
-      root = staged.getTreeRoot();
+      root = requireNonNull(staged.getTreeRoot());
     }
     content = new ContentDirectory(directory, Runnable::run);
     content.scanFiles();
