@@ -40,6 +40,9 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Recovery without an operator](fencing.md)
 - [A stable failover](failover.md)
 - [Why three trackers missed every failover target](failover-headroom.md)
+- [Which tracker answered, and slow commits](leader-attribution.md)
+- [One capacity rule for moves and successors](capacity-rule.md)
+- [Warm starts](warm-start.md)
 - [The burst after a long outage](recovery-burst.md)
 - [Fewer exchanges, against the stability gate](fewer-exchanges.md)
 - [JRaft behind a narrow interface](replication.md)
@@ -52,6 +55,7 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ## Viewers and servers
 
+- [The account service's CPU for a join](join-cost.md)
 - [Protecting the 4 s deadline at the viewer](deadline.md)
 - [Scheduling real players' reads](read-scheduling.md)
 - [Viewers whose own link is the bottleneck](slow-downlinks.md)
@@ -141,16 +145,18 @@ One file for each design decision: the problem, every option with its numbers, a
 - [local-subnets: viewers behind one public address connect locally only by multicast](bugs/local-subnets.md)
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
-- [repeated-growth: the shards' shares exceed the heap after `shard grow`](bugs/repeated-growth.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
 - [watch-2: another shard assigns a failed pair again](bugs/watch-2.md)
 - [unmapped-peers: `disable-peers` for every ISP left peers on outside the map](bugs/unmapped-peers.md)
-- [waiting-control: `status` reports ready while an emptied control group waits](bugs/waiting-control.md)
 - [revived-report: a restore brings back a report that the operator has discarded](bugs/revived-report.md)
 
 ### Fixed
 
+- [repeated-growth: the shards' shares exceed the heap after `shard grow`](bugs/repeated-growth.md)
+- [waiting-control: `status` reports ready while an emptied control group waits](bugs/waiting-control.md)
+- [late-reply: a leader's late reply sent the next heartbeats to its successor](bugs/late-reply.md)
+- [cold-restart: a rolling restart gave load to trackers that had not compiled their code](bugs/cold-restart.md)
 - [partial-outage: a tracker keeps a shard whose port or replies are blocked](bugs/partial-outage.md)
 - [tracker-clock: a tracker whose clock is ahead refuses every viewer and reports ready](bugs/tracker-clock.md)
 - [access-1: a server whose content directory is gone stays listed and ready](bugs/access-1.md)

@@ -1,4 +1,4 @@
-"""slow-quorum: two trackers with slow disks carry a light load after the third has died.
+"""Two trackers with slow disks carry a light load after the third has died.
 
 Three trackers serve 5,000 viewers. Each fsync on two of them takes 500 ms longer, and then the
 third is killed. From 15 s later, every 10 s must have 80% of the former rate of timely

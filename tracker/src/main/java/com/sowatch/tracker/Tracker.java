@@ -32,7 +32,6 @@ import com.sowatch.tracker.control.ControlSettings;
 import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.RepeatingTask;
 import com.sowatch.tracker.control.SplitRealigner;
-import com.sowatch.tracker.jit.CompilerThreads;
 import com.sowatch.tracker.map.ControlMapCluster;
 import com.sowatch.tracker.map.MapService;
 import com.sowatch.tracker.shard.DataPlane;
@@ -71,7 +70,6 @@ public final class Tracker implements AutoCloseable {
   /** Binds every listener and starts the replicas, without waiting for other trackers. */
   public static Tracker start(TrackerConfig config) throws IOException {
     var _ = readShardCount(config);
-    CompilerThreads.lowerPriorityAfterStart();
     var tracker = new Tracker(config);
     try {
       tracker.startParts();

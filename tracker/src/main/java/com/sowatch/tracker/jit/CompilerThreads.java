@@ -9,11 +9,8 @@ import java.lang.invoke.MethodHandleProxies;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,9 +36,6 @@ public final class CompilerThreads {
     int setPriority(int which, int id, int nice);
   }
 
-  /** Until then, a process on few cores is saturated because its code is not compiled yet. */
-  private static final Duration START_DURATION = Duration.ofMinutes(1);
-
   private CompilerThreads() {}
 
   /** Returns whether one is compiling or waits for a processor; false if that is unknown. */
@@ -56,11 +50,6 @@ public final class CompilerThreads {
       LOGGER.debug("Cannot read the state of the compiler threads", e);
     }
     return false;
-  }
-
-  public static void lowerPriorityAfterStart() {
-    CompletableFuture.delayedExecutor(START_DURATION.toSeconds(), TimeUnit.SECONDS)
-        .execute(CompilerThreads::lowerPriority);
   }
 
   /**

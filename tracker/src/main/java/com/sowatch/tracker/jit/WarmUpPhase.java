@@ -8,17 +8,21 @@ import java.util.function.BooleanSupplier;
 
 /**
  * The time in which a process that has joined a loaded cluster compiles its code, and is neither
- * ready nor given a shard. Thread-safe. See journal/warm-start.md.
+ * ready nor given a shard. Afterwards the compiler yields to the serving threads. Thread-safe. See
+ * journal/warm-start.md.
  */
 public final class WarmUpPhase {
   /** Compiled code belongs to the process. */
-  public static final WarmUpPhase PROCESS = new WarmUpPhase(CompilerThreads::isBusy);
+  public static final WarmUpPhase PROCESS =
+      new WarmUpPhase(CompilerThreads::isBusy, CompilerThreads::lowerPriority);
 
   /** The interpreter keeps up with a smaller shard. */
   static final int MIN_RECORD_COUNT = 10_000;
 
   /** On one core the compiler stays busy for a minute, mostly with code that matters little. */
-  private static final int MAX_WAIT_MS = 300;
+  private static final int MAX_DURATION_MS = 7_000;
+
+  private static final int MAX_WAIT_MS = 200;
 
   private static final int POLL_INTERVAL_MS = 20;
 
@@ -30,8 +34,12 @@ public final class WarmUpPhase {
 
   private final AtomicReference<State> state = new AtomicReference<>(State.PENDING);
   private final BooleanSupplier isCompilerBusy;
+  private final Runnable endAction;
+  private volatile long endMs;
 
-  WarmUpPhase(BooleanSupplier isCompilerBusy) {
+  /** {@code endAction} runs once, on its own thread. */
+  WarmUpPhase(BooleanSupplier isCompilerBusy, Runnable endAction) {
+    this.endAction = endAction;
     this.isCompilerBusy = isCompilerBusy;
   }
 
@@ -44,6 +52,7 @@ public final class WarmUpPhase {
     if (recordCount >= MIN_RECORD_COUNT
         && state.get() == State.PENDING
         && state.compareAndSet(State.PENDING, State.RUNNING)) {
+      endMs = MonotonicClock.readMs() + MAX_DURATION_MS;
       Thread.ofPlatform()
           .name("jit-warm-up")
           .daemon()
@@ -59,7 +68,9 @@ public final class WarmUpPhase {
 
   /** Call when the process starts to lead: its clients need the CPU, and warm it better. */
   public void endPhase() {
-    state.set(State.ENDED);
+    if (state.getAndSet(State.ENDED) != State.ENDED) {
+      Thread.ofPlatform().name("jit-priority").daemon().start(endAction);
+    }
   }
 
   /**
@@ -71,6 +82,6 @@ public final class WarmUpPhase {
     while (isRunning() && isCompilerBusy.getAsBoolean() && MonotonicClock.readMs() < deadlineMs) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS));
     }
-    return state.get() != State.ENDED;
+    return isRunning() && MonotonicClock.readMs() < endMs;
   }
 }

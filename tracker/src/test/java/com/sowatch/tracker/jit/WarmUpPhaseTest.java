@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class WarmUpPhaseTest {
-  private final WarmUpPhase phase = new WarmUpPhase(() -> true);
+  private final CompletableFuture<Boolean> end = new CompletableFuture<>();
+  private final WarmUpPhase phase = new WarmUpPhase(() -> true, () -> end.complete(true));
 
   @Test
   void smallReplicaNeedsNoWarmUp() {
@@ -36,16 +37,9 @@ class WarmUpPhaseTest {
 
   @Test
   void warmUpEndsAlthoughTheCompilerStaysBusy() throws Exception {
-    var thread = new CompletableFuture<Thread>();
+    phase.startIfNeeded(WarmUpPhase.MIN_RECORD_COUNT, phase::awaitCompiler);
 
-    phase.startIfNeeded(
-        WarmUpPhase.MIN_RECORD_COUNT,
-        () -> {
-          thread.complete(Thread.currentThread());
-          phase.awaitCompiler();
-        });
-
-    thread.get().join(60_000);
+    assertThat(end.get(1, TimeUnit.MINUTES)).isTrue();
     assertThat(phase.isRunning()).isFalse();
   }
 

@@ -1,0 +1,39 @@
+# The account service's CPU for a join
+
+## Problem
+200,000 joins in a minute kept 32 cores of account services busy, which is 9.6 ms for each. `tools/benchmark-joins` showed 2.2 ms. The crowd had run on 50 processes that had just started, with 67 joins a second each,
+and with a client that opened a connection for each request. One such process on 2 cores gave 9.75 and 9.92 ms, so that is the measure here, and now the benchmark's first line.
+
+A profile of a warm process had 23% in BoringSSL, about 20% in queries to the tracker, 17% in the optimizing compiler after 40 s of load, and 9% in the handlers. The handshake's 0.4 ms is the roofline.
+A cold one spends most of its time compiling, or running code that collects profiles: a join runs thousands of methods once each.
+
+## Options
+Real processes on loopback, four at a time on 4 cores, with a tracker without TLS. Milliseconds of CPU for each join, in the first minute:
+
+| Client | JVM | Runs |
+|---|---|---|
+| Two connections, as the example had | Default | 9.75, 9.92 |
+| One connection and two requests, as the SDK had | Default | 8.85 |
+| One request | Default | 8.69 |
+| Two connections | C1 only | 6.44 |
+| One request | C1 only | 4.98, 5.16 |
+| **One request** | **C1 only, compiling after a tenth of the calls** | **4.34, 4.58** |
+| One request | The same, and the tracker's HTTP client without its thread pool | 4.21: too little to change every admin client |
+| One request | C1 only, with the serial collector | 5.14 |
+| One request | C2 only for methods with 10 or 100 times the usual calls | 6.96, 7.11 |
+
+**Cost.** A process that has served 500 joins a second for 40 s takes 2.1 ms with C1, and 1.8 to 1.9 ms with C2, which was still compiling and would end near 1.5. I chose the flat cost, since the number of
+processes follows the peak, and those that are added for it are cold. `SOWATCH_JAVA_OPTIONS=-XX:TieredStopAtLevel=4` reverses it.
+
+**Wrong guess:** that the four handshakes were the cost. Removing one saved a tenth.
+
+## Round trips
+`POST /v1/credentials?title=NAME` may return the descriptor too. It does so only if that needs no wait and no error, so a client falls back to the second request for every other case, and for older services.
+The example also keeps its connection from the manifest to the piece. It goes from four handshakes to two, and from 13 round trips to 8; `watch` saves one. These are counted, not timed.
+
+The setting is off in the code and on in the deployment's file. An operator's proxy may check entitlements on `/v1/descriptor`, and an upgrade must not open a second way to a pass.
+A combined request on the descriptor's path would evade a login on `/v1/credentials` instead.
+
+## What is left
+Below 200 joins a second for a title, each asks a tracker for the nearest servers, which is about 40% of the remaining time. Avoiding that needs the network map in the account service.
+The crowd was not repeated on many machines, so its p99.9 is unknown.
