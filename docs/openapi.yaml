@@ -1444,6 +1444,12 @@ components:
         wake_shard_id: {type: integer}
         retention_values: {type: array, items: {$ref: '#/components/schemas/RetentionValue'}}
         copy_order: {$ref: '#/components/schemas/RetentionValue'}
+        title_move:
+          type: object
+          required: [title_id, shard_id]
+          properties:
+            title_id: {type: integer}
+            shard_id: {type: integer}
     RetentionValue:
       type: object
       required: [title_id, start_piece, end_piece, value]

@@ -248,6 +248,9 @@
       <field id="81" name="wakeShardId" type="uint16"/>
       <!-- If true, the only value is a copy order. -->
       <field id="82" name="isCopyOrder" type="BooleanCode"/>
+      <!-- 65535 if no title moves. -->
+      <field id="83" name="newShardId" type="uint16" sinceVersion="1"/>
+      <field id="84" name="movedTitleId" type="int32" sinceVersion="1"/>
       <group id="90" name="retentionValues">
         <field id="91" name="titleId" type="int32"/>
         <field id="92" name="startPiece" type="int32"/>

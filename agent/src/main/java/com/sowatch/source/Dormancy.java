@@ -45,6 +45,11 @@ public final class Dormancy {
     wakeShardId = shardId;
   }
 
+  /** Makes a dormant link send within {@code spreadMs}, because its holdings have changed. */
+  public void renewWithin(int spreadMs, long nowMs) {
+    schedule.reschedule(Math.min(schedule.getSendMs(), nowMs + random.nextInt(spreadMs)));
+  }
+
   /** Makes the link an ordinary one, with heartbeats whatever its shard answers. */
   public void disable(long nowMs) {
     wake(nowMs);

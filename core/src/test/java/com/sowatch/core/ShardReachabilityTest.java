@@ -61,6 +61,22 @@ class ShardReachabilityTest {
     assertThat(fixture.notices).hasSize(expectedKind == PathKind.RENDEZVOUS ? 1 : 0);
   }
 
+  @Test
+  void pairsThatFailedInAnotherShardGiveNoRightToAccuse() {
+    ScriptedClient peer = addPeer(0, Reachability.OPEN, 1);
+    for (int i = 0; i < 6; i++) {
+      ScriptedClient stranger = addViewer(0, Reachability.OPEN);
+      assertThat(
+              ScriptedClient.getSourceIds(
+                  stranger.reportFailure(peer.peerId, FailureKind.NO_PATH, 5)))
+          .containsExactly(server.peerId);
+      stranger.reportFailure(peer.peerId, FailureKind.CORRUPT, 5);
+    }
+
+    assertThat(requestAssignment(addViewer(0, Reachability.OPEN)).sourceId())
+        .isEqualTo(peer.peerId);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "OFF, INDEPENDENT_MAPPING, false",

@@ -14,6 +14,7 @@ import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -171,6 +172,44 @@ class ShardRelayTest {
     assertThat(fixture.findSourceId(0, 75)).isEqualTo(relay.peerId);
     ScriptedClient other = addRelay(1, 1);
     assertThat(requestAssignment(addViewer()).relay().relayId()).isEqualTo(other.peerId);
+  }
+
+  @Test
+  void uploadsDoNotCountAgainstARelaysDownlink() {
+    ScriptedClient relay = addRelay(1, 2);
+    relay.relaySlotCount = 1;
+    relay.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(70, 80)));
+    assertThat(fixture.findSourceId(0, 75)).isEqualTo(relay.peerId);
+
+    assertThat(requestAssignment(addViewer()).relay()).isNotNull();
+  }
+
+  @Test
+  void dormantOpenPeerIsWokenToRelay() {
+    ScriptedClient relay = fixture.addViewer(1);
+    relay.setReachability(Reachability.OPEN);
+    relay.slotCount = 0;
+    relay.relaySlotCount = 1;
+    relay.wakeShardId = 1;
+    relay.reportHoldings(new Holding(ShardFixture.TITLE + 1, RangeSet.of(0, 50)));
+
+    assertThat(requestAssignment(addViewer()).sourceId()).isEqualTo(server.peerId);
+
+    assertThat(fixture.shard.takeWakeRequests())
+        .singleElement()
+        .matches(wake -> wake.peerId() == relay.peerId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void distantHolderIsRelayedOnlyInPlaceOfAServerOutsideTheIsp(boolean hasNearServer) {
+    addRelay(2, 1);
+    long expectedId = hasNearServer ? fixture.addServer(2, 9).peerId : holder.peerId;
+    ScriptedClient viewer = addViewer();
+    viewer.moveTo(Role.VIEWER, 2);
+    viewer.setReachability(Reachability.DEPENDENT_MAPPING);
+
+    assertThat(requestAssignment(viewer).sourceId()).isEqualTo(expectedId);
   }
 
   @Test

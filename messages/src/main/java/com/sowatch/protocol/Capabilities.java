@@ -13,5 +13,8 @@ public final class Capabilities {
   /** As a viewer or as a source, the client can dial a {@link Relay}. */
   public static final int RELAYED_PATHS = 2;
 
+  /** The peer follows a {@link TitleMove}. */
+  public static final int TITLE_MOVES = 4;
+
   private Capabilities() {}
 }

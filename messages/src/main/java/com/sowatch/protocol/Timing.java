@@ -42,6 +42,9 @@ public final class Timing {
   /** A dormant peer that has no idle slot time when it is woken may come this much later. */
   public static final int WAKE_REQUEST_MS = 90_000;
 
+  /** Two peers between which no path has opened are not paired again for this long. */
+  public static final int FAILED_PAIR_MS = 600_000;
+
   private Timing() {}
 
   /** Returns a duration that has passed on every clock when {@code durationMs} has on this one. */

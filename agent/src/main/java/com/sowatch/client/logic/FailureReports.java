@@ -5,6 +5,7 @@ import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.SourceFailure;
+import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,18 +14,41 @@ final class FailureReports {
   /** A failure that no tracker has acknowledged in this time may be the viewer's own outage. */
   private static final int MAX_REPORT_AGE_MS = 6_000;
 
+  private static final int MAX_CARRIED_COUNT = 3;
+
   private record PendingFailure(int shardId, SourceFailure failure, long timeMs) {}
 
   private final List<PendingFailure> failures = new ArrayList<>(0);
+
+  /** The latest peers to which no path has opened. */
+  private final List<PendingFailure> failedPairs = new ArrayList<>(0);
 
   /** The source of the latest relayed path that failed. */
   private long failedRelayedSourceId = Long.MIN_VALUE;
 
   void addFailure(int shardId, long sourceId, FailureKind failure, long nowMs) {
-    if (failures.size() == Limits.MAX_FAILURE_COUNT) {
-      failures.remove(0);
+    var pending = new PendingFailure(shardId, new SourceFailure(sourceId, failure), nowMs);
+    appendBounded(failures, pending, Limits.MAX_FAILURE_COUNT);
+    if (failure == FailureKind.NO_PATH) {
+      failedPairs.removeIf(earlier -> earlier.failure().sourceId() == sourceId);
+      appendBounded(failedPairs, pending, MAX_CARRIED_COUNT);
     }
-    failures.add(new PendingFailure(shardId, new SourceFailure(sourceId, failure), nowMs));
+  }
+
+  /** Tells a shard that the viewer joins of the pairs that have failed in others. */
+  void carryFailedPairs(int shardId, long nowMs) {
+    failedPairs.removeIf(pair -> nowMs - pair.timeMs() >= Timing.FAILED_PAIR_MS);
+    for (PendingFailure pair : failedPairs) {
+      if (pair.shardId() != shardId && !getFailures(shardId).contains(pair.failure())) {
+        appendBounded(
+            failures, new PendingFailure(shardId, pair.failure(), nowMs), Limits.MAX_FAILURE_COUNT);
+      }
+    }
+  }
+
+  /** The viewer's mapping has changed, so any pair may connect now. */
+  void forgetFailedPairs() {
+    failedPairs.clear();
   }
 
   /**
@@ -85,5 +109,12 @@ final class FailureReports {
             .filter(pending -> pending.shardId() == shardId)
             .map(PendingFailure::failure)
             .toList();
+  }
+
+  private static void appendBounded(List<PendingFailure> list, PendingFailure entry, int maxSize) {
+    if (list.size() == maxSize) {
+      list.remove(0);
+    }
+    list.add(entry);
   }
 }

@@ -366,6 +366,7 @@ final class LeaseTable implements SourceSelector {
 
   /** The viewer's mapping has changed, so its peers' routers no longer admit it. */
   void reopenIdlePaths(long nowMs) {
+    failures.forgetFailedPairs();
     for (LeasedSource lease : leases) {
       PeerConnector connector = lease.connector;
       if (connector != null
@@ -395,6 +396,11 @@ final class LeaseTable implements SourceSelector {
   void dropUselessLeases(int shardId, int titleId, int piece, long nowMs) {
     dropLeases(
         lease -> lease.shardId == shardId && (piece < 0 || !lease.canServe(titleId, piece, nowMs)));
+  }
+
+  /** See {@link FailureReports#carryFailedPairs}. */
+  void carryFailedPairs(int shardId, long nowMs) {
+    failures.carryFailedPairs(shardId, nowMs);
   }
 
   void forgetShard(int shardId) {

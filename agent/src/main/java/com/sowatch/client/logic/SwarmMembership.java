@@ -4,6 +4,7 @@ import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Route;
+import com.sowatch.protocol.TitleMove;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.source.TrackerClient;
 import com.sowatch.source.TrackerLink;
@@ -213,12 +214,43 @@ final class SwarmMembership {
 
   void applyAdvice(CacheAdvice advice, long nowMs) {
     advice.retentionValues().forEach(inventory::blendRetentionValue);
+    if (advice.titleMove() != null) {
+      moveCachedTitle(advice.titleMove(), nowMs);
+    }
     TrackerLink link = advice.wakeShardId() == null ? null : client.findLink(advice.wakeShardId());
     if (link != null) {
       link.getDormancy().recordWakeRequest(nowMs);
       hasWakeRequest = true;
       wakeLink(link, nowMs);
     }
+  }
+
+  /** The watched title moves by redirects instead. */
+  private void moveCachedTitle(TitleMove move, long nowMs) {
+    TrackerLink former = findLinkWithTitle(move.titleId());
+    TrackerDirectory directory = client.getDirectory();
+    if (former == null
+        || move.titleId() == titleId
+        || move.shardId() == former.getShardId()
+        || move.shardId() >= directory.getShardCount()) {
+      return;
+    }
+    former.putHolding(move.titleId(), RangeSet.EMPTY);
+    TrackerLink link = client.findLink(move.shardId());
+    if (link == null || link.isClosing()) {
+      boolean isNew = link == null;
+      link = client.openLink(directory.getRoute(move.shardId()), nowMs);
+      if (isNew) {
+        link.getDormancy().awaitWakeShard();
+      }
+    }
+    registerTitle(link, move.titleId());
+    for (TrackerLink changed : List.of(former, link)) {
+      if (changed.getDormancy().isDormant() && changed.hasStamp()) {
+        changed.getDormancy().renewWithin(ANNOUNCE_SPREAD_MS, nowMs);
+      }
+    }
+    updateCacheLinks(nowMs);
   }
 
   private void wakeLink(TrackerLink link, long nowMs) {
@@ -321,6 +353,7 @@ final class SwarmMembership {
     isAnnouncementDue = true;
     link.setHalfRate(false);
     registerTitle(link, titleId);
+    leaseTable.carryFailedPairs(link.getShardId(), nowMs);
     link.requestExchange(nowMs);
   }
 

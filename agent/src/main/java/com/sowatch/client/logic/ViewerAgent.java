@@ -88,6 +88,7 @@ public final class ViewerAgent {
             random,
             nowMs);
     client = requester.getClient();
+    client.addCapabilities(Capabilities.TITLE_MOVES);
     if (start.isRestart()) {
       client.startRestartHold(nowMs - start.offlineMs());
     }

@@ -3,7 +3,6 @@ package com.sowatch.client.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Title;
-import com.sowatch.testing.ExpectedFailure;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +14,6 @@ class FailedPairTest extends ClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("watch-2")
   void failedPairIsNotAssignedByAnotherShard() {
     assertThat(countDialsForTwoTitles(false)).isEqualTo(1);
   }

@@ -209,7 +209,9 @@ public final class HeartbeatScheduler {
     }
     if (leases.isRetired(lease) || leases.isBridge(lease)) {
       // Only an exchange frees the slot.
-      return claims.wasClaimed(source) || ranker.isContended(source) ? 0 : Long.MAX_VALUE;
+      return leases.isOnRelay(lease) || claims.wasClaimed(source) || ranker.isContended(source)
+          ? 0
+          : Long.MAX_VALUE;
     }
     if (!availability.isListable(source, nowMs)) {
       // After an election, the source has not been heard yet.

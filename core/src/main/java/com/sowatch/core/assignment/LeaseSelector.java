@@ -338,9 +338,11 @@ final class LeaseSelector {
         alternative == NONE || alternative == source
             ? Float.POSITIVE_INFINITY
             : ranker.scoreSource(alternative)
-                + (ranker.isEligible(alternative) ? 0 : RelaySearch.RELAY_PRICE)
+                + (ranker.isEligible(alternative)
+                    ? 0
+                    : RelaySearch.getPrice(ranker.isCostly(alternative)))
                 - score
-                - (isRelayed(lease) ? RelaySearch.RELAY_PRICE : 0);
+                - (isRelayed(lease) ? RelaySearch.getPrice(ranker.isCostly(source)) : 0);
     float margin = SWITCH_MARGIN + (alternative == NONE ? 0 : windows.priceWindow(alternative));
     int better = loss < claims.getBid(lease, nowMs) - margin ? grantLease(alternative) : NONE;
     if (better != NONE) {

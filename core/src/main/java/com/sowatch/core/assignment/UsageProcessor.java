@@ -88,6 +88,11 @@ public final class UsageProcessor {
           && histories.mayHaveEndedLease(source, viewer)) {
         recordCorruption(viewer, source, false);
         swarms.updateIndexes(source, nowMs);
+      } else if (source != NONE
+          && failure.kind() == FailureKind.NO_PATH
+          && !members.isServer(source)) {
+        // The pair has failed in another shard. Without a lease here, only this viewer is affected.
+        reputations.avoidCarriedPair(viewer, source, nowMs);
       }
     }
     observer.onUsage(usage);
@@ -120,7 +125,7 @@ public final class UsageProcessor {
 
   /** A source that was abandoned earlier can still turn out to have sent corrupt bytes. */
   private boolean wasAssigned(int viewer, int source, long nowMs) {
-    return reputations.isAvoiding(viewer, source, nowMs)
+    return reputations.isAvoidingAssigned(viewer, source, nowMs)
         || leases.hasLease(viewer, source)
         || histories.hasEndedLease(source, viewer);
   }

@@ -223,9 +223,9 @@ public final class Leases {
 
   /** Charges the latest window in place of the charged one. The lease must not be retired. */
   public void chargeWindow(int lease) {
-    slots.chargeCells(getSource(lease), getChargedWindow(lease).getCells(), false);
+    chargeCells(lease, false);
     rows.set(lease, CHARGED_WINDOW, rows.get(lease, WINDOW));
-    slots.chargeCells(getSource(lease), getChargedWindow(lease).getCells(), true);
+    chargeCells(lease, true);
   }
 
   /** Returns whether a list has carried the latest window. */
@@ -324,7 +324,7 @@ public final class Leases {
   /** Frees the lease's slot, and deletes its record. */
   public void removeLease(int lease) {
     markRetired(lease, false);
-    slots.chargeCells(getSource(lease), getChargedWindow(lease).getCells(), false);
+    chargeCells(lease, false);
     replaceLink(getViewer(lease), lease, getNext(lease));
     writer.deleteRecord(ShardTable.Kind.LEASE, getId(lease));
     rows.removeRow(lease);
@@ -378,7 +378,7 @@ public final class Leases {
       rows.set(lease, MAY_HAVE_RELAY, true);
     }
     replaceLink(viewer, NONE, lease);
-    slots.chargeCells(source, window.getCells(), true);
+    chargeCells(lease, true);
     return lease;
   }
 
@@ -403,5 +403,13 @@ public final class Leases {
       previous = getNext(previous);
     }
     rows.set(previous, NEXT_LEASE, replacement);
+  }
+
+  private void chargeCells(int lease, boolean isAdded) {
+    long cells = getChargedWindow(lease).getCells();
+    slots.chargeCells(getSource(lease), cells, isAdded);
+    if (isOnRelay(lease)) {
+      slots.chargeRelayedCells(getSource(lease), cells, isAdded);
+    }
   }
 }

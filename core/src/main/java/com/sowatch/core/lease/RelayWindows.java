@@ -24,8 +24,7 @@ public final class RelayWindows {
 
   /** Returns the cells of {@code source} in which {@code relay} can forward one more transfer. */
   public long findFreeCells(int source, int relay) {
-    // The relay's limit is that of its downlink. Counting its uploads too needs no second account.
-    long fullCells = slots.findCellsAbove(relay, relays.getSlotCount(relay) - 1);
+    long fullCells = slots.getRelayedTime(relay).findCellsAbove(relays.getSlotCount(relay) - 1);
     return Long.rotateRight(slots.findFreeCells(relay) & ~fullCells, computeShift(source, relay));
   }
 

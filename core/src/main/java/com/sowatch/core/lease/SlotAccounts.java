@@ -37,13 +37,18 @@ public final class SlotAccounts {
 
   private static final IntColumn MIN_WINDOW_CELL_COUNT = SEGMENT.addInt(6, 1);
   private static final FlagColumn IS_SHARED = SEGMENT.addFlag();
+  private static final FlagColumn IS_RELAYING = SEGMENT.addFlag();
 
   private final Rows rows;
   private final SparseColumn<SharedEndpoint> sharedEndpoints;
 
+  /** The part of the leased time in which a peer forwards, and so uses its downlink too. */
+  private final SparseColumn<SlotTime> relayedTimes;
+
   public SlotAccounts(Rows rows) {
     this.rows = rows;
     sharedEndpoints = new SparseColumn<>(rows, IS_SHARED);
+    relayedTimes = new SparseColumn<>(rows, IS_RELAYING);
   }
 
   public void recordOffer(int source, Offer offer) {
@@ -166,6 +171,17 @@ public final class SlotAccounts {
     if (rows.get(source, IS_SHARED)) {
       getShared(source).chargeCells(cells, isAdded);
     }
+  }
+
+  /** The same for the part that is relayed. */
+  void chargeRelayedCells(int relay, long cells, boolean isAdded) {
+    SlotTime time =
+        isAdded ? getRelayedTime(relay).plusCells(cells) : getRelayedTime(relay).minusCells(cells);
+    relayedTimes.set(relay, time.getMaxCount() == 0 ? null : time);
+  }
+
+  SlotTime getRelayedTime(int relay) {
+    return Objects.requireNonNullElse(relayedTimes.get(relay), SlotTime.NONE);
   }
 
   /** The same for the retired time. */

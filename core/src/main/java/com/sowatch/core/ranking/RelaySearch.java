@@ -25,7 +25,10 @@ import org.agrona.collections.IntArrayList;
  */
 public final class RelaySearch implements HolderIndex.Visitor {
   /** What a second slot, on a peer that other viewers depend on, adds to a source's score. */
-  public static final float RELAY_PRICE = 0.4f;
+  static final float NEAR_PRICE = 0.4f;
+
+  /** By default, a distant holder is worth a relay only in place of a server outside the ISP. */
+  private static final float DISTANT_PRICE = 1.3f;
 
   private static final int MAX_RELAY_COUNT = 12;
 
@@ -86,6 +89,13 @@ public final class RelaySearch implements HolderIndex.Visitor {
    */
   public boolean hasFreeRelay() {
     return ranker.allowsRelay() && searchIsp(ranker.getViewer(), NONE) != NONE;
+  }
+
+  /**
+   * Returns what a relay adds to the score of a source that is {@code isCostly} by its location.
+   */
+  public static float getPrice(boolean isCostly) {
+    return isCostly ? DISTANT_PRICE : NEAR_PRICE;
   }
 
   @Override

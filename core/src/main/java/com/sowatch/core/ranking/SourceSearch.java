@@ -92,9 +92,10 @@ public final class SourceSearch {
 
     @Override
     public float scoreRange(int group, int endPiece) {
-      return ranker.scoreGroup(group)
+      float cost = ranker.scoreGroup(group);
+      return cost
           + Ranker.scoreLead(endPiece - firstPiece)
-          + RelaySearch.RELAY_PRICE;
+          + RelaySearch.getPrice(cost > Ranker.COSTLY_SCORE);
     }
 
     @Override
@@ -116,6 +117,8 @@ public final class SourceSearch {
         if (relay != NONE) {
           offerPeer(
               holder, score + ranker.scoreLoad(holder) + windows.priceRelayedWindow(holder, relay));
+        } else if (!ranker.isCostly(holder)) {
+          ranker.recordMissingRelay();
         }
       }
       return true;
@@ -166,7 +169,7 @@ public final class SourceSearch {
     hasMetIneligibleHolder = false;
     int direct = searchHolders(false, scoreLimit);
     if (ranker.allowsRelay()
-        && bestScore > RelaySearch.RELAY_PRICE
+        && bestScore > RelaySearch.NEAR_PRICE
         && (direct == NONE || ranker.isCostly(direct))) {
       searchRelayedHolders();
     }

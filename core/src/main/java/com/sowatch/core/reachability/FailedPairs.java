@@ -7,6 +7,7 @@ import com.sowatch.core.flat.Rows;
 import com.sowatch.core.flat.SparseColumn;
 import com.sowatch.core.flat.TimeColumn;
 import com.sowatch.core.member.MemberLayout;
+import com.sowatch.protocol.Timing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -26,7 +27,7 @@ public final class FailedPairs {
   /** The key of an address is odd, and 0 is that of none. */
   private static final long ANY_ADDRESS_KEY = 2;
 
-  private static final int DURATION_MS = 600_000;
+  private static final int DURATION_MS = Timing.FAILED_PAIR_MS;
 
   /** One pair in ten fails by chance, so a source's first failure in a row says nothing of it. */
   private static final int MIN_BLAMED_COUNT = 2;

@@ -32,6 +32,7 @@ public final class Relays {
 
   private final Rows rows;
   private final SparseColumn<Failures> failuresByRelay;
+  private boolean hasSeenRelay;
 
   public Relays(Rows rows) {
     this.rows = rows;
@@ -42,6 +43,12 @@ public final class Relays {
     Connectivity connectivity = exchange.connectivity();
     rows.set(member, CAN_DIAL, exchange.hasCapability(Capabilities.RELAYED_PATHS));
     rows.set(member, SLOT_COUNT, connectivity == null ? 0 : connectivity.relaySlotCount());
+    hasSeenRelay |= getSlotCount(member) > 0;
+  }
+
+  /** Returns whether any peer has offered to relay in this term. Until then, no search needs to. */
+  public boolean hasSeenRelay() {
+    return hasSeenRelay;
   }
 
   /** Returns whether the member can be an end of a relayed path. */

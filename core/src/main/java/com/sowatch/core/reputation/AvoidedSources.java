@@ -6,6 +6,7 @@ import static com.sowatch.core.flat.Rows.NONE;
 import com.sowatch.core.member.Members;
 import com.sowatch.core.reachability.FailedPairs;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -24,7 +25,8 @@ public final class AvoidedSources {
   private static final int IDLE_PATH_FAILURE_MS = 15_000;
 
   /** A change of either end's mapping from {@code excusedFromMs} on explains the failure. */
-  private record Failure(long sourceId, long serverReference, long untilMs, long excusedFromMs) {}
+  private record Failure(
+      long sourceId, long serverReference, long untilMs, long excusedFromMs, boolean wasAssigned) {}
 
   private final Members members;
   private final List<Failure> failures = new ArrayList<>(1);
@@ -59,7 +61,24 @@ public final class AvoidedSources {
             members.getPeerId(source),
             members.isServer(source) ? members.getReference(source) : NONE,
             nowMs + durationMs,
-            excusedFromMs));
+            excusedFromMs,
+            true));
+  }
+
+  /** Adds a peer to which no path has opened under a lease of another shard. */
+  void addCarriedPair(int peer, long nowMs) {
+    failures.removeIf(failure -> nowMs >= failure.untilMs());
+    if (failures.size() < CAPACITY && !containsSource(peer, NEVER, nowMs)) {
+      failures.add(
+          new Failure(members.getPeerId(peer), NONE, nowMs + Timing.FAILED_PAIR_MS, nowMs, false));
+    }
+  }
+
+  /** Such an entry shows no lease, so it must not make the viewer's reports count. */
+  boolean containsCarriedPair(int peer) {
+    return failures.stream()
+        .anyMatch(
+            failure -> !failure.wasAssigned() && failure.sourceId() == members.getPeerId(peer));
   }
 
   boolean containsSource(int source, long pathResetMs, long nowMs) {

@@ -75,6 +75,18 @@ public final class Reputations {
         .addSource(source, kind, nowMs);
   }
 
+  public void avoidCarriedPair(int viewer, int peer, long nowMs) {
+    avoidedSources.getOrAdd(viewer, () -> new AvoidedSources(members)).addCarriedPair(peer, nowMs);
+  }
+
+  /** Returns whether the viewer avoids {@code source} after a lease of this shard has failed. */
+  public boolean isAvoidingAssigned(int viewer, int source, long nowMs) {
+    AvoidedSources avoided = avoidedSources.get(viewer);
+    return avoided != null
+        && isAvoiding(viewer, source, nowMs)
+        && !avoided.containsCarriedPair(source);
+  }
+
   /** Records a viewer's report, and returns whether it counts against the source now. */
   public boolean recordReport(int viewer, int source, FailureKind kind, long nowMs) {
     return reporterHistories

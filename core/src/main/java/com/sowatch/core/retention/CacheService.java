@@ -25,15 +25,19 @@ import com.sowatch.core.member.Sessions;
 import com.sowatch.core.ranking.Ranker;
 import com.sowatch.core.ranking.SourceSearch;
 import com.sowatch.core.reachability.Paths;
+import com.sowatch.core.reachability.Relays;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.state.MemberTables;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.CacheAdvice;
+import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.TitleMove;
 import com.sowatch.protocol.Usage;
 import java.util.List;
 import java.util.Set;
@@ -72,6 +76,8 @@ public final class CacheService {
   private static final FlagColumn HAS_COPY_ORDER = SEGMENT.addFlag();
 
   private final Rows rows;
+  private final int shardId;
+  private final Relays relays;
   private final Members members;
   private final Sessions sessions;
   private final Holdings holdings;
@@ -104,6 +110,8 @@ public final class CacheService {
       Ranker ranker,
       SourceSearch search,
       long nowMs) {
+    this.shardId = shardId;
+    relays = tables.relays;
     rows = tables.rows;
     members = tables.members;
     sessions = tables.sessions;
@@ -259,16 +267,24 @@ public final class CacheService {
         return new CacheAdvice(null, List.of(), order);
       }
     }
+    TitleMove move =
+        exchange.hasCapability(Capabilities.TITLE_MOVES)
+            ? findTitleMove(peer, exchange, routing)
+            : null;
     List<RetentionValue> values = List.of();
-    if (hasRoom && nowMs >= warmUpEndMs && advisor.isDue(peer, nowMs)) {
+    if (hasRoom && move == null && nowMs >= warmUpEndMs && advisor.isDue(peer, nowMs)) {
       countViewer(peer, nowMs);
-      values = advisor.takeValues(peer, routing, nowMs);
+      values =
+          advisor.takeValues(
+              peer,
+              titleId -> !routing.splits().containsKey(titleId) || isHosted(titleId, peer, routing),
+              nowMs);
     }
     int wakingShardId = wakes.takeWakingShardId(peer);
     if (wakingShardId != DormantRecords.NO_SHARD) {
-      return new CacheAdvice(wakingShardId, values, null);
+      return new CacheAdvice(wakingShardId, values, null, move);
     }
-    return values.isEmpty() ? null : new CacheAdvice(null, values, null);
+    return values.isEmpty() && move == null ? null : new CacheAdvice(null, values, null, move);
   }
 
   /** Call at least every 100 ms. */
@@ -289,6 +305,27 @@ public final class CacheService {
     counted.removePeer(peer);
     dormant.removePeer(peer);
     records.deleteRecord(peer);
+  }
+
+  /**
+   * Returns a cached title whose viewers near the peer are in another shard. A playing peer is
+   * checked only at a refresh, and a dormant one at each of its rare exchanges.
+   */
+  private @Nullable TitleMove findTitleMove(int peer, Exchange exchange, RoutingTable routing) {
+    if (!records.isCacheOnly(peer) && exchange.purpose() != Purpose.REFRESH) {
+      return null;
+    }
+    for (int i = 0; i < holdings.getRangeCount(peer); i++) {
+      int titleId = PieceRanges.getTitleId(holdings.getRange(peer, i));
+      if (titleId != members.getWatchedTitleId(peer) && !isHosted(titleId, peer, routing)) {
+        return new TitleMove(titleId, routing.findShard(titleId, locator.findLocalityKey(peer)));
+      }
+    }
+    return null;
+  }
+
+  private boolean isHosted(int titleId, int peer, RoutingTable routing) {
+    return routing.findShard(titleId, locator.findLocalityKey(peer)) == shardId;
   }
 
   private void updateIndexes(int member, long nowMs) {
@@ -325,9 +362,11 @@ public final class CacheService {
     return order;
   }
 
-  /** Returns whether most viewers can reach the peer. */
+  /** Returns whether most viewers can reach the peer, if only through a relay. */
   private boolean isCountable(int peer) {
-    return Reachability.INDEPENDENT_MAPPING.canFetchFrom(records.getReachability(peer));
+    Reachability viewerClass =
+        relays.canDial(peer) ? Reachability.OPEN : Reachability.INDEPENDENT_MAPPING;
+    return viewerClass.canFetchFrom(records.getReachability(peer));
   }
 
   private void countViewer(int viewer, long nowMs) {

@@ -12,7 +12,9 @@ import com.sowatch.core.member.Holdings;
 import com.sowatch.core.member.MemberLayout;
 import com.sowatch.core.member.PieceRanges;
 import com.sowatch.core.ranking.Ranker;
+import com.sowatch.core.reachability.Relays;
 import com.sowatch.core.state.MemberTables;
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Reachability;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2IntHashMap;
@@ -25,10 +27,16 @@ final class DormantIndex implements HolderIndex.Visitor {
   /** The remaining pieces that cost half of {@link #SHORT_RANGE_WEIGHT}. */
   private static final float HALF_WEIGHT_PIECE_COUNT = 32;
 
+  /** The key of the trie of relays, in which each has piece 0, whatever it holds. */
+  private static final int RELAY_KEY = createKey(Limits.MAX_TITLE_ID + 1, true);
+
+  private static final long RELAY_RANGE = PieceRanges.packRange(0, 0, 1);
+
   private static final ListColumn POSITIONS =
       MemberLayout.DORMANT_INDEX.addList(MemberLayout.RANGE_COUNT_BITS);
 
   private final Holdings holdings;
+  private final Relays relays;
   private final Locator locator;
   private final SwarmRegistry swarms;
   private final DormantRecords records;
@@ -52,6 +60,7 @@ final class DormantIndex implements HolderIndex.Visitor {
 
   DormantIndex(MemberTables tables, Indexes indexes, DormantRecords records, Ranker ranker) {
     holdings = tables.holdings;
+    relays = tables.relays;
     locator = indexes.locator();
     swarms = indexes.swarms();
     this.records = records;
@@ -75,17 +84,18 @@ final class DormantIndex implements HolderIndex.Visitor {
   /** Indexes the ranges of a peer anew, as far as there is room, unless it is disabled. */
   void addPeer(int peer) {
     removePeer(peer);
-    int count = holdings.getRangeCount(peer);
+    boolean isOpen = records.getReachability(peer) == Reachability.OPEN;
+    int heldCount = holdings.getRangeCount(peer);
+    int count = heldCount + (isOpen && relays.getSlotCount(peer) > 0 ? 1 : 0);
     // Inherited records may exceed this tracker's capacity.
     if (rangeCount + count > maxRangeCount || swarms.isDisabled(peer)) {
       return;
     }
     rangeCount += count;
     holders.addHolder(peer, count);
-    boolean isOpen = records.getReachability(peer) == Reachability.OPEN;
     for (int i = 0; i < count; i++) {
-      long range = holdings.getRange(peer, i);
-      int key = createKey(PieceRanges.getTitleId(range), isOpen);
+      long range = i < heldCount ? holdings.getRange(peer, i) : RELAY_RANGE;
+      int key = i == heldCount ? RELAY_KEY : createKey(PieceRanges.getTitleId(range), isOpen);
       if (!rootsByKey.containsKey(key) && rootsByKey.size() < maxTrieCount) {
         rootsByKey.put(key, holders.addTrie(key));
       }
@@ -133,6 +143,16 @@ final class DormantIndex implements HolderIndex.Visitor {
     beginSearch(limit, true);
     searchTrie(viewer, createKey(titleId, false), endPiece);
     return bestPeer;
+  }
+
+  /** Returns a near peer that offers to relay, and that the ranker's viewer can reach. */
+  int findRelay(int viewer) {
+    piece = 0;
+    beginSearch(Ranker.COSTLY_SCORE, false);
+    searchTrie(viewer, RELAY_KEY, 1);
+    return bestPeer != NONE && locator.findIspId(bestPeer) == locator.findIspId(viewer)
+        ? bestPeer
+        : NONE;
   }
 
   @Override

@@ -8,13 +8,13 @@ import com.sowatch.core.member.MemberLayout;
 import com.sowatch.core.member.Members;
 import com.sowatch.core.member.PieceRanges;
 import com.sowatch.core.member.Playbacks;
-import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.state.MemberTables;
 import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.RetentionValue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Values the blocks that a peer holds, as many at a time as fit in a reply. */
 final class RetentionAdvisor {
@@ -50,17 +50,16 @@ final class RetentionAdvisor {
     return nowMs >= rows.get(peer, DUE_MS);
   }
 
-  /** Call right after the peer has been counted. */
-  List<RetentionValue> takeValues(int peer, RoutingTable routing, long nowMs) {
+  /** Call right after the peer has been counted. {@code isHosted} tests a title's id. */
+  List<RetentionValue> takeValues(int peer, IntPredicate isHosted, long nowMs) {
     List<RetentionValue> values = new ArrayList<>();
     int firstIndex = holdings.findFirstIndex(peer, rows.get(peer, CURSOR) >>> BLOCK_BITS);
     for (int i = firstIndex; i < holdings.getRangeCount(peer); i++) {
       long range = holdings.getRange(peer, i);
       int titleId = PieceRanges.getTitleId(range);
       int endBlock = Blocks.findBlock(PieceRanges.getEnd(range) - 1) + 1;
-      // The copies of a split title are in other shards, and such a title has plenty.
-      boolean isValued =
-          titleId == playbacks.getFetchedTitleId(peer) || !routing.splits().containsKey(titleId);
+      // A peer that follows no move keeps a split title here, where no viewer near it is.
+      boolean isValued = titleId == playbacks.getFetchedTitleId(peer) || isHosted.test(titleId);
       CopyCounts.Estimate estimate =
           isValued ? counts.estimateDemand(titleId, counted.getIspId(peer), nowMs) : null;
       for (int block = Blocks.findBlock(PieceRanges.getStart(range)); block < endBlock; block++) {

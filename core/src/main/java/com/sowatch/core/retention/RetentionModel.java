@@ -19,6 +19,9 @@ public final class RetentionModel {
   /** A server usually lies outside the ISP of a rare title's viewer, and then costs twice. */
   private static final double SERVER_SURCHARGE = 0.8;
 
+  /** Of the viewers that connect only to open peers, the share that also finds no relay. */
+  private static final double UNRELAYED_SHARE = 0.3;
+
   /** The value of saving one fetch an hour. */
   static final int UNIT_VALUE = 160;
 
@@ -62,7 +65,8 @@ public final class RetentionModel {
   }
 
   private static double computeMissShare(int count, int openCount, double restrictedShare) {
-    return (1 - restrictedShare) * getMissShare(count) + restrictedShare * getMissShare(openCount);
+    double share = UNRELAYED_SHARE * restrictedShare;
+    return (1 - share) * getMissShare(count) + share * getMissShare(openCount);
   }
 
   private static double getMissShare(int count) {

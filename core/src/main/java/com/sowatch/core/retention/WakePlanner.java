@@ -114,7 +114,8 @@ final class WakePlanner {
 
   /** Call after the ranker has answered {@code demand}. */
   void planWake(int viewer, Demand demand, long nowMs) {
-    if (nowMs < rows.get(viewer, SEARCH_DUE_MS) || !dormant.containsTitle(demand.titleId())) {
+    if (nowMs < rows.get(viewer, SEARCH_DUE_MS)
+        || !(dormant.containsTitle(demand.titleId()) || ranker.isRelayMissing())) {
       return;
     }
     int piece = findUncoveredPiece(viewer, demand);
@@ -130,11 +131,11 @@ final class WakePlanner {
     int peer =
         dormant.findPeer(
             viewer, demand.titleId(), piece, piece + MIN_PIECE_COUNT, score - WAKE_MARGIN);
-    if ((peer == NONE || ranker.isCostly(peer)) && search.getRelaySearch().hasFreeRelay()) {
+    if ((peer == NONE || ranker.isCostly(peer)) && ranker.allowsRelay()) {
       float limit = peer == NONE ? score - WAKE_MARGIN : Ranker.COSTLY_SCORE;
-      int relayed =
-          dormant.findRelayedPeer(viewer, demand.titleId(), piece + MIN_PIECE_COUNT, limit);
-      peer = relayed == NONE ? peer : relayed;
+      if (tryWakeRelayedPath(viewer, demand.titleId(), piece + MIN_PIECE_COUNT, limit, nowMs)) {
+        return;
+      }
     }
     if (peer != NONE) {
       wakePeer(peer, locator.findIspId(peer) == locator.findIspId(viewer), nowMs);
@@ -199,6 +200,30 @@ final class WakePlanner {
     List<WakeRequest> taken = requests;
     requests = new ArrayList<>();
     return taken;
+  }
+
+  /**
+   * Wakes what a relayed path lacks: its holder, its relay or both. Open peers are in the shards of
+   * the titles that they watch, so a shard of rare titles has few of its own.
+   */
+  private boolean tryWakeRelayedPath(
+      int viewer, int titleId, int endPiece, float limit, long nowMs) {
+    int holder =
+        ranker.isRelayMissing() ? NONE : dormant.findRelayedPeer(viewer, titleId, endPiece, limit);
+    if (holder == NONE && !ranker.isRelayMissing()) {
+      return false;
+    }
+    if (holder == NONE || !search.getRelaySearch().hasFreeRelay()) {
+      int relay = holder != NONE && ranker.isCostly(holder) ? NONE : dormant.findRelay(viewer);
+      if (relay == NONE) {
+        return false;
+      }
+      wakePeer(relay, true, nowMs);
+    }
+    if (holder != NONE) {
+      wakePeer(holder, locator.findIspId(holder) == locator.findIspId(viewer), nowMs);
+    }
+    return true;
   }
 
   private void wakePeer(int peer, boolean isInSameIsp, long nowMs) {

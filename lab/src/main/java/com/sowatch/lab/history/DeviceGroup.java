@@ -41,8 +41,7 @@ final class DeviceGroup {
 
     RouterGuide(RouterKind router) {
       boolean isOpen = router == RouterKind.OPEN;
-      packedCopy =
-          router.canServe(RouterKind.INDEPENDENT_MAPPING) ? CopyCounts.packCopy(isOpen) : 0;
+      packedCopy = router.canServe(RouterKind.OPEN) ? CopyCounts.packCopy(isOpen) : 0;
       var mix = world.scenario().network().reachability();
       restrictedShare = isOpen ? mix.dependentMapping() + mix.udpBlocked() : 0;
     }

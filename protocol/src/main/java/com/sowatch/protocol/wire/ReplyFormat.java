@@ -18,6 +18,7 @@ import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.TitleMove;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.protocol.sbe.ExpiryNoticeEncoder;
@@ -296,6 +297,10 @@ final class ReplyFormat {
     group
         .wakeShardId(Fields.encodeShardId(advice.wakeShardId()))
         .isCopyOrder(Fields.encodeBoolean(advice.copyOrder() != null));
+    TitleMove move = advice.titleMove();
+    group
+        .newShardId(Fields.encodeShardId(move == null ? null : move.shardId()))
+        .movedTitleId(move == null ? 0 : move.titleId());
     List<RetentionValue> ranges =
         advice.copyOrder() == null ? advice.retentionValues() : List.of(advice.copyOrder());
     var values = group.retentionValuesCount(ranges.size());
@@ -319,16 +324,21 @@ final class ReplyFormat {
     }
     Integer wakeShardId = Fields.decodeShardId(group.next().wakeShardId());
     boolean isCopyOrder = Fields.decodeBoolean(group.isCopyOrder());
+    Integer newShardId =
+        group.actingBlockLength() >= ReplyDecoder.CacheAdviceDecoder.sbeBlockLength()
+            ? Fields.decodeShardId(group.newShardId())
+            : null;
+    TitleMove move = newShardId == null ? null : new TitleMove(group.movedTitleId(), newShardId);
     List<RetentionValue> values = new ArrayList<>();
     for (var value : group.retentionValues()) {
       values.add(
           new RetentionValue(value.titleId(), value.startPiece(), value.endPiece(), value.value()));
     }
     if (!isCopyOrder) {
-      return new CacheAdvice(wakeShardId, values, null);
+      return new CacheAdvice(wakeShardId, values, null, move);
     }
     Arguments.checkRange("copy order count", values.size(), 1, 1);
-    return new CacheAdvice(wakeShardId, List.of(), values.get(0));
+    return new CacheAdvice(wakeShardId, List.of(), values.get(0), move);
   }
 
   private void encodeRoute(@Nullable Route route) {

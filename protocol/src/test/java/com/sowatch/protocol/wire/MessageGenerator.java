@@ -32,6 +32,7 @@ import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.TitleMove;
 import com.sowatch.protocol.Usage;
 import java.util.Collections;
 import java.util.List;
@@ -134,7 +135,12 @@ final class MessageGenerator {
         !isMaximal && !hasList && random.nextBoolean() ? generateRetentionValue() : null;
     int maxCount = hasList || order != null ? 0 : CacheAdvice.MAX_VALUE_COUNT;
     return new CacheAdvice(
-        generateShardId(), generateList(0, maxCount, this::generateRetentionValue), order);
+        generateShardId(),
+        generateList(0, maxCount, this::generateRetentionValue),
+        order,
+        isPresent()
+            ? new TitleMove(pickInt(0, Limits.MAX_TITLE_ID), pickInt(0, Limits.MAX_SHARD_COUNT - 1))
+            : null);
   }
 
   private RetentionValue generateRetentionValue() {
