@@ -114,6 +114,9 @@ final class FailureDetector {
 
   /** A killed process accepts until the kernel has freed its memory, so probes are repeated. */
   private boolean isProcessAlive(Contact last) {
+    if (last.leaderId() == Replica.NO_LEADER) {
+      return false;
+    }
     return switch (prober.apply(last.leaderId())) {
       case ACCEPTED -> {
         acceptedContact = last;

@@ -53,6 +53,14 @@ class PreVoteFilterTest {
     silentLeaderIsDeposedSoonerIfItsPortIsClosed(result, expectedMs);
   }
 
+  @Test
+  void starvedReplicaThatNeverHadALeaderProbesNobody() {
+    pauseExtension = Duration.ofSeconds(4);
+    probeResult = ProbeResult.ACCEPTED;
+
+    assertThat(filter.allowOutbound(REQUEST)).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"REFUSED, true", "TIMED_OUT, false"})
   void onlyRefusalOverridesAcceptedProbe(ProbeResult result, boolean isDeposed) {
