@@ -44,7 +44,7 @@ Rolling restarts of three trackers on one core each, with real processes and mod
 
 | | Viewers | Lowest goodput in 5 s | Expired sources | Server share | Worst list p99 |
 |---|---|---|---|---|---|
-| Before; void, since the generator fell behind | 40,000 | 0 | 26,800 | | 58 s |
+| Before; void, since the generator fell behind | 40,000 | 0 | 27,600 | | 58 s |
 | Before, with the cache | 24,000 | 73% | 2 | From 6.0 to 7.0% | 6.0 s |
 | Warm-up as a phase | 24,000 | 95% | 0 | No rise | 0.36 s |
 | And the compiler yields afterwards | 28,000 | 91% | 0 | No rise | 0.77 s |
