@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Tracker processes that the run starts on this machine.
@@ -88,8 +89,14 @@ public record LocalFleet(LocalCluster cluster, List<CpuSet> cpuSets) implements 
     return new LocalFleet(
         LocalCluster.start(
             new LocalCluster.Settings(
-                directory, trackers.count(), trackers.shards(), options, admissionLimit)),
+                directory, trackers.count(), trackers.shards(), options, admissionLimit),
+            nodeId -> createZoneConfig(trackers.zones(), nodeId)),
         cpuSets);
+  }
+
+  /** A scenario numbers its trackers from 0, and node ids start at 1. */
+  private static Map<String, Object> createZoneConfig(int zoneCount, int nodeId) {
+    return zoneCount == 1 ? Map.of() : Map.of("zone", "zone" + (nodeId - 1) % zoneCount);
   }
 
   /** Confines the trackers to their CPUs, and this process to the others. */
