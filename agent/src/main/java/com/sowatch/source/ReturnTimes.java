@@ -3,7 +3,6 @@ package com.sowatch.source;
 import static com.sowatch.source.SendSchedule.NEVER;
 
 import com.sowatch.protocol.Acknowledgement;
-import com.sowatch.protocol.Timing;
 
 /**
  * The times at which a link sends again if its next exchange gets no answer, as its latest
@@ -11,14 +10,16 @@ import com.sowatch.protocol.Timing;
  */
 final class ReturnTimes {
   private long nextMs = NEVER;
-  private int delayMs;
+  private int spacingMs;
+  private int returnCount;
   private int usedCount;
 
   /** A {@code returnDelayMs} of 0 gives no time. */
   void setTimes(long heartbeatDueMs, Acknowledgement acknowledgement) {
     int firstDelayMs = acknowledgement.returnDelayMs();
     nextMs = firstDelayMs == 0 ? NEVER : heartbeatDueMs + firstDelayMs;
-    delayMs = acknowledgement.getSecondReturnDelayMs();
+    spacingMs = acknowledgement.getReturnSpacingMs();
+    returnCount = acknowledgement.getReturnCount();
     usedCount = 0;
   }
 
@@ -37,7 +38,7 @@ final class ReturnTimes {
       return 0;
     }
     usedCount++;
-    nextMs = usedCount < Timing.RETURN_TIME_COUNT ? nextMs + delayMs : NEVER;
+    nextMs = usedCount < returnCount ? nextMs + spacingMs : NEVER;
     return usedCount;
   }
 }

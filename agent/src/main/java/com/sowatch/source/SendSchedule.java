@@ -20,6 +20,9 @@ final class SendSchedule {
   /** A viewer may be waiting for a list, so its first retransmission comes earlier. */
   private static final int MIN_LIST_TIMEOUT_MS = 100;
 
+  /** An overloaded tracker has a backlog, which earlier repetitions would keep from draining. */
+  private static final int MIN_PACED_TIMEOUT_MS = 600;
+
   /** A round ends after this long, so that its last reply is not too late. */
   private static final int ROUND_MS = 2_500;
 
@@ -31,12 +34,6 @@ final class SendSchedule {
 
   /** The mean spacing of datagrams to a shard that has failed for as long as a stamp lasts. */
   private static final int BACKOFF_SPACING_MS = 6_000;
-
-  /** From this interval on, a link is sparse: it has too few heartbeats to leave a loss to them. */
-  private static final int MIN_SPARSE_INTERVAL_MS = 6_000;
-
-  /** The mean spacing of a sparse link's datagrams to a silent shard: about its normal rate. */
-  private static final int SPARSE_SPACING_MS = 10_000;
 
   /**
    * The mean spacing of a viewer's probes from a fallback shard. All viewers return within it, with
@@ -124,7 +121,7 @@ final class SendSchedule {
   }
 
   boolean isSparse() {
-    return intervalMs >= MIN_SPARSE_INTERVAL_MS;
+    return intervalMs >= Timing.MIN_SPARSE_INTERVAL_MS;
   }
 
   boolean isPaced() {
@@ -185,10 +182,10 @@ final class SendSchedule {
     }
   }
 
-  /** Sends the next heartbeat no later than a polling link would. */
-  void hastenHeartbeat() {
+  /** Sends the next heartbeat at {@code timeMs} at the latest, but no faster than by polling. */
+  void hastenHeartbeat(long timeMs) {
     if (unansweredSinceMs == NEVER && !isHalfRate && isSparse()) {
-      scheduledMs = Math.min(scheduledMs, lastSentMs + Timing.PIECE_DEADLINE_MS);
+      scheduledMs = Math.min(scheduledMs, Math.max(timeMs, lastSentMs + Timing.PIECE_DEADLINE_MS));
     }
   }
 
@@ -268,7 +265,8 @@ final class SendSchedule {
   private int drawSpacingMs(RandomGenerator random, long nowMs) {
     int spacingMs = Math.min(intervalMs * 3 / 4, RETRY_SPACING_MS);
     if (isProbing || isSparse() || returnNumber > 0 || isBackedOff(nowMs)) {
-      int backoffMs = isSparse() ? SPARSE_SPACING_MS : Math.min(2 * spacingMs, BACKOFF_SPACING_MS);
+      int backoffMs =
+          isSparse() ? Timing.SPARSE_SPACING_MS : Math.min(2 * spacingMs, BACKOFF_SPACING_MS);
       int meanMs = isProbing ? PROBE_SPACING_MS : backoffMs;
       spacingMs = random.nextInt(meanMs * 3 / 4, meanMs * 5 / 4);
     }
@@ -278,8 +276,8 @@ final class SendSchedule {
   /** Returns how long to wait for a reply before a retransmission is worth a token. */
   int getReplyTimeoutMs(boolean isListRequest) {
     boolean isUrgent = isListRequest && smoothedRoundTripMs > 0 && unansweredSinceMs == NEVER;
-    return Numbers.clamp(
-        2L * smoothedRoundTripMs, isUrgent ? MIN_LIST_TIMEOUT_MS : MIN_TIMEOUT_MS, MAX_TIMEOUT_MS);
+    int minMs = isPaced() ? MIN_PACED_TIMEOUT_MS : isUrgent ? MIN_LIST_TIMEOUT_MS : MIN_TIMEOUT_MS;
+    return Numbers.clamp(2L * smoothedRoundTripMs, minMs, MAX_TIMEOUT_MS);
   }
 
   void onTimeout(long nowMs) {

@@ -101,6 +101,11 @@ public final class TrackerLink {
     share.priority = priority;
   }
 
+  /** Returns whether the shard has given an interval that is far longer than a piece. */
+  public boolean isSparse() {
+    return schedule.isSparse();
+  }
+
   public boolean isClosing() {
     return isClosing;
   }
@@ -178,10 +183,10 @@ public final class TrackerLink {
     }
   }
 
-  /** Sends the next heartbeat no later than a polling link would. It takes no token. */
-  public void hastenHeartbeat() {
+  /** Sends the next heartbeat by {@code timeMs}, but no faster than by polling, without a token. */
+  public void hastenHeartbeat(long timeMs) {
     if (!dormancy.isDormant()) {
-      schedule.hastenHeartbeat();
+      schedule.hastenHeartbeat(timeMs);
     }
   }
 

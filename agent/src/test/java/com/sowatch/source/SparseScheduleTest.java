@@ -64,7 +64,7 @@ class SparseScheduleTest extends TrackerClientFixture {
 
     runFor(intervalMs + returnDelayMs);
     assertThat(listTargetIndexes()).containsExactly(0, 1, 0);
-    runFor(7_499);
+    runFor(9_999);
     assertThat(sent).hasSize(3);
     runFor(1);
     assertThat(sent).hasSize(4);

@@ -86,6 +86,17 @@ class ShardHintTest {
   }
 
   @Test
+  void viewersInLockstepOnAServerPoll() {
+    fixture.addServer(0, 5);
+    for (int i = 0; i < 4; i++) {
+      addViewer(0).requestList(Purpose.JOIN, 5);
+    }
+
+    assertThat(getIntervalMs(addViewer(0).requestList(Purpose.JOIN, 5)))
+        .isLessThanOrEqualTo(MAX_POLLING_MS);
+  }
+
+  @Test
   void newPeerHintsOneViewerThatItCanServeBetter() {
     fixture.addServer(0, 3);
     ScriptedClient laterViewer = addViewer(0);
@@ -185,10 +196,10 @@ class ShardHintTest {
     assertThat(fixture.shard.getContact(fixture.nowMs).senderCount()).isGreaterThan(200);
   }
 
-  /** Adds viewers at {@code piece}, and waits for the budget of hints that they bring. */
+  /** Adds viewers from {@code piece} on, and waits for the budget of hints that they bring. */
   private void addBystanders(int count, int piece) {
     for (int i = 0; i < count; i++) {
-      addViewer(0).requestList(Purpose.JOIN, piece);
+      addViewer(0).requestList(Purpose.JOIN, piece + 3 * (i % 10));
     }
     fixture.advanceTime(1_000);
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param idleCells the cells in which fewer than {@code leaseCount} leases are charged
  * @param mapping the datagram's origin, unless the exchange had that origin's cookie
  * @param returnDelayMs if the next exchange gets no answer, the sender returns this long after it
- *     was due, and again after {@link #getSecondReturnDelayMs}; 0 leaves that to the sender
+ *     was due, and again after {@link #getReturnSpacingMs}; 0 leaves that to the sender
  */
 public record Acknowledgement(
     Stamp stamp,
@@ -29,6 +29,8 @@ public record Acknowledgement(
     @OptionalField(omitsDefault = true) long idleCells,
     @OptionalField @Nullable Mapping mapping,
     @OptionalField int returnDelayMs) {
+  private static final int POLLING_RETURN_COUNT = 2;
+  private static final int SPARSE_RETURN_COUNT = 6;
 
   public Acknowledgement {
     Arguments.checkRange("intervalMs", intervalMs, 100, Timing.LEASE_MS);
@@ -62,9 +64,21 @@ public record Acknowledgement(
         0);
   }
 
-  /** Returns the time from the first return to the second. */
-  public int getSecondReturnDelayMs() {
-    return Math.max(returnDelayMs, Math.min(intervalMs, Timing.STAMP_VALIDITY_MS) * 3 / 4);
+  /**
+   * Returns how many times to return this gives. They outlast the three intervals in which a
+   * tracker with a third of the needed capacity answers every viewer once.
+   */
+  public int getReturnCount() {
+    return returnDelayMs == 0 ? 0 : isSparse() ? SPARSE_RETURN_COUNT : POLLING_RETURN_COUNT;
+  }
+
+  /** Returns the time from one return to the next. */
+  public int getReturnSpacingMs() {
+    return isSparse() ? Math.max(returnDelayMs, Timing.SPARSE_SPACING_MS) : returnDelayMs;
+  }
+
+  private boolean isSparse() {
+    return intervalMs >= Timing.MIN_SPARSE_INTERVAL_MS;
   }
 
   /** Returns an upper bound on the leases that are charged to the sender. */

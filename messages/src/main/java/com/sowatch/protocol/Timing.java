@@ -33,8 +33,11 @@ public final class Timing {
   /** A pace up to this long does not delay a viewer that has no source for a due piece. */
   public static final int MAX_SHORT_PACE_MS = 6_000;
 
-  /** An acknowledgement's {@code returnDelayMs} gives this many times to return. */
-  public static final int RETURN_TIME_COUNT = 2;
+  /** From this interval on, a link is sparse: it has too few heartbeats to leave a loss to them. */
+  public static final int MIN_SPARSE_INTERVAL_MS = 6_000;
+
+  /** The time between a sparse link's datagrams to a silent shard: about its normal rate. */
+  public static final int SPARSE_SPACING_MS = 10_000;
 
   /** A shard keeps the holdings of a silent source for at least this long. */
   public static final int HOLDINGS_RETENTION_MS = 330_000;

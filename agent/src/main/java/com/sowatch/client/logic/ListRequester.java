@@ -36,8 +36,14 @@ final class ListRequester implements TrackerClient.Delegate {
   /** A refresh rides on a heartbeat, so it becomes due half an interval early. */
   private static final int REFRESH_AGE_MS = Timing.REFRESH_MS - 2_000;
 
+  /** A sparse link's shard shortens intervals to spread its load, but wants no extra exchange. */
+  private static final int SPARSE_REFRESH_AGE_MS = 13_000;
+
   /** With this little of its leases left, a refresh can no longer be deferred. */
   private static final int MIN_LEASE_REMAINDER_MS = Timing.PIECE_DEADLINE_MS + 2_000;
+
+  /** A refresh is sent at least this long before it would become a repair. */
+  private static final int REFRESH_SLACK_MS = 1_500;
 
   /** Spaces repair requests whose lists did not help. */
   private static final int REPAIR_SPACING_MS = 500;
@@ -190,7 +196,7 @@ final class ListRequester implements TrackerClient.Delegate {
     if (primary != null
         && (leaseTable.hasNews(primary.getShardId())
             || (demandedSlotCount != 0 && demandedSlotCount != fetcher.getSlotCount()))) {
-      primary.hastenHeartbeat();
+      primary.hastenHeartbeat(nowMs);
     }
     if (primary != null && leaseTable.getBlockedPiece() >= 0) {
       boolean isNewNeed =
@@ -229,7 +235,7 @@ final class ListRequester implements TrackerClient.Delegate {
     if (title == null || !isPrimary || firstPiece < 0) {
       leaseTable.dropUselessLeases(shardId, title == null ? -1 : title.id(), firstPiece, nowMs);
     } else {
-      purpose = choosePurpose(shardId, blockedPiece >= 0, nowMs);
+      purpose = choosePurpose(link, blockedPiece >= 0, nowMs);
       if (isJoined || purpose == Purpose.JOIN) {
         int pieceCount =
             fetcher.countDuePieces(
@@ -268,18 +274,19 @@ final class ListRequester implements TrackerClient.Delegate {
     return isJoined ? listNotBeforeMs : Math.max(listNotBeforeMs, joinNotBeforeMs);
   }
 
-  private Purpose choosePurpose(int shardId, boolean isBlocked, long nowMs) {
+  private Purpose choosePurpose(TrackerLink link, boolean isBlocked, long nowMs) {
     if (nowMs < getListNotBeforeMs()) {
       return Purpose.HEARTBEAT;
     }
     if (!isJoined) {
       return Purpose.JOIN;
     }
-    long expiryMs = leaseTable.getEarliestExpiryMs(shardId);
+    long expiryMs = leaseTable.getEarliestExpiryMs(link.getShardId());
     if (isBlocked || expiryMs < nowMs + MIN_LEASE_REMAINDER_MS) {
       return Purpose.REPAIR;
     }
-    int refreshAgeMs = nowMs < recoveryEndMs ? 0 : REFRESH_AGE_MS;
+    int refreshAgeMs =
+        nowMs < recoveryEndMs ? 0 : link.isSparse() ? SPARSE_REFRESH_AGE_MS : REFRESH_AGE_MS;
     return isMoving || expiryMs - Timing.LEASE_MS <= nowMs - refreshAgeMs
         ? Purpose.REFRESH
         : Purpose.HEARTBEAT;
@@ -346,6 +353,11 @@ final class ListRequester implements TrackerClient.Delegate {
     }
     if (isCurrent) {
       applyAnswer(link, exchange, firstSentMs, reply, nowMs);
+      // A new leader does not know how old the list is.
+      link.hastenHeartbeat(
+          leaseTable.getEarliestExpiryMs(link.getShardId())
+              - MIN_LEASE_REMAINDER_MS
+              - REFRESH_SLACK_MS);
     }
     // The shard sends no notice until the viewer has echoed its stamp and its mapping.
     if (acknowledgement != null && isCurrent && leaseTable.paths.needsRendezvous()) {
@@ -369,7 +381,7 @@ final class ListRequester implements TrackerClient.Delegate {
    */
   private void detectRecovery(Acknowledgement acknowledgement, int paceMs, long nowMs) {
     if (paceMs == 0 && exchangeDueMs < nowMs - MIN_OUTAGE_MS) {
-      recoveryEndMs = nowMs + Timing.REFRESH_MS / 2 + random.nextInt(Timing.REFRESH_MS);
+      recoveryEndMs = nowMs + SPARSE_REFRESH_AGE_MS + random.nextInt(Timing.REFRESH_MS);
     }
     exchangeDueMs = nowMs + Math.max(paceMs, acknowledgement.intervalMs());
   }

@@ -92,6 +92,7 @@ public final class ViewerAgent {
     if (start.isRestart()) {
       client.startRestartHold(nowMs - start.offlineMs());
     }
+    client.addCapabilities(Capabilities.HINTS);
     setSlotRate(settings.slotBitsPerSecond());
     SwarmMembership membership = requester.getMembership();
     copier =

@@ -44,8 +44,8 @@ public final class HeartbeatScheduler {
 
   public static final int MAX_INTERVAL_MS = Timing.REFRESH_MS + 4 * JITTER_MS;
 
-  /** A viewer makes an exchange a refresh if that is due within this time. */
-  private static final int REFRESH_ADVANCE_MS = 1_500;
+  /** A refresh may be this late, if that saves an exchange. */
+  private static final int REFRESH_DELAY_MS = 1_000;
 
   // The earlier return delay of a source and of another viewer, and the step to the later one.
   private static final int SOURCE_RETURN_DELAY_MS = 3_800;
@@ -81,6 +81,8 @@ public final class HeartbeatScheduler {
   private final Ranker ranker;
   private final ServerIndex servers;
   private final RandomGenerator random;
+  private final IntervalSpreader sourceSpreader = new IntervalSpreader(SOURCE_INTERVAL_MS);
+  private final IntervalSpreader viewerSpreader = new IntervalSpreader(Timing.REFRESH_MS);
   private int standbyDelayMs;
 
   public HeartbeatScheduler(
@@ -128,13 +130,18 @@ public final class HeartbeatScheduler {
       intervalMs = findServerIntervalMs(member, shardCount) + jitterMs;
     } else if (isSettled && acceptsHints && !exchange.isCopier()) {
       int longMs = findLongIntervalMs(member, isSource, demand, nowMs);
+      if (longMs == (isSource ? SOURCE_INTERVAL_MS : Timing.REFRESH_MS) && paceMs == 0) {
+        longMs = (isSource ? sourceSpreader : viewerSpreader).takeIntervalMs(nowMs);
+      }
       intervalMs = Math.max(intervalMs, longMs + (longMs > SOURCE_INTERVAL_MS ? 4 : 1) * jitterMs);
     } else if (isSettled && !isSource) {
       intervalMs = Math.max(intervalMs, findIdleMs(member, demand, nowMs));
     }
     int dueMs = Math.max(intervalMs, paceMs);
-    int returnDelayMs = members.isServer(member) ? 0 : chooseReturnDelayMs(isSource, dueMs);
-    hints.allowHint(member, acceptsHints && paceMs == 0 ? nowMs + intervalMs : NEVER);
+    boolean isHintable = acceptsHints && paceMs == 0;
+    int returnDelayMs =
+        members.isServer(member) ? 0 : chooseReturnDelayMs(isSource, isHintable, dueMs);
+    hints.allowHint(member, isHintable ? nowMs + intervalMs : NEVER);
     if (supplies.getListableUntilMs(member) != NEVER) {
       // One lost heartbeat does not make a source overdue.
       int graceMs = members.isServer(member) ? dueMs * 3 / 4 : returnDelayMs;
@@ -164,7 +171,11 @@ public final class HeartbeatScheduler {
    *
    * @param dueMs the time until the next exchange
    */
-  private int chooseReturnDelayMs(boolean isSource, int dueMs) {
+  private int chooseReturnDelayMs(boolean isSource, boolean isHintable, int dueMs) {
+    // A long interval leaves little of a stamp or a lease.
+    if (isHintable && dueMs >= Timing.MIN_SPARSE_INTERVAL_MS) {
+      return MIN_RETURN_DELAY_MS;
+    }
     // A source that can stay listed until its first return does.
     if (isSource
         && dueMs > POLLING_INTERVAL_MS + JITTER_MS
@@ -196,16 +207,15 @@ public final class HeartbeatScheduler {
     if (limitMs <= 0 || refreshMs <= 0 || refreshMs == Long.MAX_VALUE) {
       return 0;
     }
-    // Equal steps end at the refresh.
-    long stepCount = Math.max(1, Math.ceilDiv(refreshMs - REFRESH_ADVANCE_MS, limitMs));
-    return (int) Math.min(limitMs, refreshMs / stepCount);
+    return (int) Math.min(limitMs, refreshMs + REFRESH_DELAY_MS);
   }
 
   /** Returns the time within which the shard must hear from the viewer of {@code lease}. */
   private long findLeaseLimitMs(int lease, Demand demand, long nowMs) {
     int source = leases.getSource(lease);
     if (members.isServer(source)) {
-      return Long.MAX_VALUE;
+      // Peers come within reach as their ranges grow, which starts no search.
+      return ranker.isInLockstep() ? 0 : Long.MAX_VALUE;
     }
     if (leases.isRetired(lease) || leases.isBridge(lease)) {
       // Only an exchange frees the slot.

@@ -30,11 +30,19 @@ final class LockstepDetector {
     Arrays.fill(timesMs, NEVER);
   }
 
-  boolean trySendAhead(int piece, int slotCount, long nowMs) {
+  /** Returns whether the latest viewers without a peer all needed about {@code piece}. */
+  boolean isInLockstep(int piece, long nowMs) {
     for (int i = 0; i < SHORTAGE_COUNT; i++) {
       if (timesMs[i] + WINDOW_MS <= nowMs || Math.abs(pieces[i] - piece) > MAX_PIECE_DISTANCE) {
         return false;
       }
+    }
+    return true;
+  }
+
+  boolean trySendAhead(int piece, int slotCount, long nowMs) {
+    if (!isInLockstep(piece, nowMs)) {
+      return false;
     }
     if (++lockstepCount < SHORTAGES_PER_LEADING_SLOT * slotCount || slotCount == 0) {
       return false;

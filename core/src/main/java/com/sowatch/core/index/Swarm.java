@@ -87,6 +87,10 @@ public final class Swarm {
     return lockstep.trySendAhead(piece, slotCount, nowMs);
   }
 
+  public boolean isInLockstep(int piece, long nowMs) {
+    return lockstep.isInLockstep(piece, nowMs);
+  }
+
   /** Notes that no peer, or no near one, could serve {@code piece} to a viewer in an ISP. */
   public void recordShortage(long viewerId, int ispId, int piece, boolean hasNoPeer, long nowMs) {
     if (shortages == null) {

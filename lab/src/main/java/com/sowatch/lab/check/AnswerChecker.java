@@ -49,7 +49,7 @@ final class AnswerChecker {
     if (link.returnCount > 0 && link.needStartMs < nowMs - MAX_WAIT_MS) {
       endUnansweredNeed(link, nowMs >= link.returnMs - computeDriftMs(link), nowMs);
       link.needStartMs = nowMs;
-      link.returnMs += link.returnDelayMs;
+      link.returnMs += link.returnSpacingMs;
       link.returnCount--;
     }
     link.needStartMs = Math.min(link.needStartMs, nowMs);
@@ -104,8 +104,8 @@ final class AnswerChecker {
     link.isOffering = exchange.offer() != null;
     link.unacknowledgedMs = 0;
     link.intervalMs = Math.max(reply.paceMs(), acknowledgement.intervalMs());
-    link.returnDelayMs = acknowledgement.getSecondReturnDelayMs();
-    link.returnCount = acknowledgement.returnDelayMs() == 0 ? 0 : Timing.RETURN_TIME_COUNT;
+    link.returnSpacingMs = acknowledgement.getReturnSpacingMs();
+    link.returnCount = acknowledgement.getReturnCount();
     link.returnMs =
         Math.max(nowMs + reply.paceMs(), link.firstSentMs + acknowledgement.intervalMs())
             + acknowledgement.returnDelayMs();

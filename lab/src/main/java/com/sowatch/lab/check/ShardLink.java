@@ -35,7 +35,7 @@ final class ShardLink {
   long answeredMs;
   int intervalMs;
   long returnMs;
-  int returnDelayMs;
+  int returnSpacingMs;
   int returnCount;
   long unacknowledgedMs;
   boolean isOffering;

@@ -24,7 +24,7 @@ import java.util.Map;
  */
 public record LocalFleet(LocalCluster cluster, List<CpuSet> cpuSets) implements TrackerFleet {
   /** The nominal steady load, from which an admission limit is computed before anything runs. */
-  private static final double VIEWER_EXCHANGES_PER_SECOND = 0.26;
+  private static final double VIEWER_EXCHANGES_PER_SECOND = 0.11;
 
   private static final double SERVER_EXCHANGES_PER_SHARD_SECOND = 0.5;
 

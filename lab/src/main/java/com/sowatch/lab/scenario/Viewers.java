@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param devices null if every viewer is a new device with an empty cache
  * @param downlinkMbit log-uniformly distributed
  * @param slotMbit the rate that a slot promises
+ * @param pollingShare the viewers that do not declare hints, like those of earlier releases
  */
 public record Viewers(
     @Range(max = 100_000_000) int count,
@@ -21,6 +22,7 @@ public record Viewers(
     @Range(min = 1) int cachePieces,
     @Default("true") boolean shareCachedTitles,
     @Default("8") @Range(min = 0.008) double slotMbit,
+    @Default("0") @Range(max = 1) double pollingShare,
     @Default("{}") Faults faults,
     Map<String, ViewerClass> classes) {
   public Viewers {

@@ -42,6 +42,12 @@ public record World(
     return (hash >>> 11) * 0x1p-53 < scenario.protocolViewerShare();
   }
 
+  /** Like {@link #isProtocolViewer}. */
+  public boolean isPollingViewer(long peerId) {
+    long hash = Hashing.mixBits(~Long.reverse(PeerIds.getSerial(peerId)));
+    return (hash >>> 11) * 0x1p-53 < scenario.viewers().pollingShare();
+  }
+
   /** Returns the latest map that has been published at {@code nowMs}. */
   public MapTopology getMap(long nowMs) {
     int index = mapUpdates.size() - 1;

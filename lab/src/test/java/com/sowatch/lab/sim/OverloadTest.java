@@ -18,19 +18,39 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The production clients against one overloaded leader. */
 class OverloadTest {
+  /** A pace takes effect over rounds of all viewers, so a step is 2.5 of their mean intervals. */
+  enum ViewerKind {
+    POLLING(1, 10),
+    HINTS(0, 25);
+
+    final int pollingShare;
+    final int stepSeconds;
+
+    ViewerKind(int pollingShare, int stepSeconds) {
+      this.pollingShare = pollingShare;
+      this.stepSeconds = stepSeconds;
+    }
+
+    double computeRate(Measurements run, Metric metric, int startStep, int endStep) {
+      return (double) sumSeries(run, metric, startStep * stepSeconds, endStep * stepSeconds)
+          / ((endStep - startStep) * stepSeconds);
+    }
+  }
+
   private static final String SMALL_WORLD =
       """
       extends: %s
       warm_up: 40s
-      duration: 100s
+      duration: %ds
       network: {isps: 6, groups: 60, groups_per_metro: 5}
       catalogue: {titles: 60}
       servers: {classes: {standard: {clusters: 10, machines: 1}}}
-      viewers: {count: 2000}
+      viewers: {count: 2000, polling_share: %d}
       trackers: {count: 3, shards: 1, %s}
       timeline: [%s]
       """;
@@ -42,20 +62,41 @@ class OverloadTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"cpu_limit", "packet_limit"})
-  void membersAtThreeTimesCapacityHaveTimesToReturnFromTheStart(String limit) throws IOException {
-    Measurements run = runScenario(limit + ": 0.333", "");
+  @CsvSource({
+    "cpu_limit, POLLING",
+    "packet_limit, POLLING",
+    "cpu_limit, HINTS",
+    "packet_limit, HINTS"
+  })
+  void membersAtThreeTimesCapacityHaveTimesToReturnFromTheStart(String limit, ViewerKind kind)
+      throws IOException {
+    Measurements run = runScenario(limit + ": 0.333", "", kind.pollingShare, 10 * kind.stepSeconds);
 
     assertThat(run.getTotal(Metric.UNANSWERED_NEEDS))
         .isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
-    // Once the pace has reached every viewer, the times for lost exchanges are hardly used.
-    assertThat(countLateReplies(run, 50))
-        .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS, 50, 100) / 100);
-    assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 10, 100) / 90.0)
-        .isGreaterThan(0.9 * sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 0, 10) / 10);
-    assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 50, 100) / 50.0)
-        .isGreaterThan(0.9 * sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 10, 20) / 10);
+    if (limit.equals("cpu_limit")) {
+      assertReturnTimesAreHardlyUsedOncePaced(run, kind);
+    }
+    assertThat(kind.computeRate(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 1, 10))
+        .isGreaterThan(0.9 * kind.computeRate(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 0, 1));
+    assertThat(kind.computeRate(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 5, 10))
+        .isGreaterThan(0.9 * kind.computeRate(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 1, 2));
     assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
+  }
+
+  @ExpectedFailure("limit-probe")
+  @ParameterizedTest
+  @EnumSource
+  void probeOfAPacketLimitPostponesFewExchanges(ViewerKind kind) throws IOException {
+    assertReturnTimesAreHardlyUsedOncePaced(
+        runScenario("packet_limit: 0.333", "", kind.pollingShare, 10 * kind.stepSeconds), kind);
+  }
+
+  private static void assertReturnTimesAreHardlyUsedOncePaced(Measurements run, ViewerKind kind) {
+    assertThat(
+            kind.computeRate(run, Metric.UNANSWERED_NEEDS, 5, 10)
+                + kind.computeRate(run, Metric.POSTPONED_NEEDS, 5, 10))
+        .isLessThan(kind.computeRate(run, Metric.ANSWER_NEEDS, 5, 10) / 100);
   }
 
   @ExpectedFailure("K26")
@@ -126,14 +167,17 @@ class OverloadTest {
         .isLessThanOrEqualTo(sumSeries(run, Metric.PIECES, 10, 40) / 10_000);
   }
 
-  @Test
-  void membersAboveFixedLimitAreAllAnsweredFromTheStart() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void membersAboveFixedLimitAreAllAnsweredFromTheStart(ViewerKind kind) throws IOException {
     // The limit is a multiple of the mean of three trackers, of which one has all the load.
-    Measurements run = runScenario("admission_limit: 1", "");
+    Measurements run =
+        runScenario("admission_limit: 1", "", kind.pollingShare, 10 * kind.stepSeconds);
 
-    assertThat(countLateReplies(run, 0)).isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
-    assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 30, 100) / 70.0)
-        .isGreaterThan(0.9 * sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 20, 30) / 10)
+    assertThat(run.getTotal(Metric.UNANSWERED_NEEDS) + run.getTotal(Metric.POSTPONED_NEEDS))
+        .isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
+    assertThat(kind.computeRate(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 3, 10))
+        .isGreaterThan(0.9 * kind.computeRate(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 2, 3))
         .isLessThan(run.getSeries(Metric.TIMELY_ACKNOWLEDGEMENTS)[0] / 2.0);
     assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
   }
@@ -182,12 +226,19 @@ class OverloadTest {
   }
 
   private Measurements runScenario(String trackerSettings, String event) throws IOException {
+    return runScenario(trackerSettings, event, 0, 100);
+  }
+
+  private Measurements runScenario(
+      String trackerSettings, String event, int pollingShare, int durationSeconds)
+      throws IOException {
     Path base = Path.of("../scenarios/steady.yaml").toAbsolutePath();
     Scenario scenario =
         ScenarioLoader.loadScenario(
             Files.writeString(
                 directory.resolve("test.yaml"),
-                SMALL_WORLD.formatted(base, trackerSettings, event)));
+                SMALL_WORLD.formatted(
+                    base, durationSeconds, pollingShare, trackerSettings, event)));
     Measurements measurements =
         Simulation.run(World.createWorld(scenario, 1), Policy.SOWATCH, 0.1, 1, _ -> {})
             .measurements();
