@@ -407,6 +407,46 @@ paths:
           description: OK
           content: {application/json: {schema: {type: boolean}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/metadata/{file}:
+    parameters:
+      - {name: file, in: path, required: true, description: 'DIGEST.manifest.gz, or DIGEST.tree, which ends with the SHA-256 of the tree.', schema: {type: string}}
+    put:
+      summary: Store a file of a title with origins on a majority of its trackers. It may be repeated, and needs no write headers. A file without a title is deleted after a day.
+      x-access: operator
+      parameters:
+        - {name: local, in: query, description: Between trackers only., schema: {type: boolean}}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      summary: A manifest, or up to 1 MiB of a tree. It needs no quorum.
+      x-access: account
+      parameters:
+        - {name: offset, in: query, description: Required for a tree., schema: {type: integer}}
+        - {name: length, in: query, description: Required for a tree., schema: {type: integer}}
+        - {name: local, in: query, description: Between trackers only., schema: {type: boolean}}
+      responses:
+        '200':
+          description: OK
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/origin-faults:
+    post:
+      summary: Report faulty origins, for the status and the alerts. It replaces the reporter's earlier report, and lasts 90 s.
+      x-access: account
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/OriginFaults'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: boolean}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/catalogue/unavailable-ids:
     get:
       summary: The withdrawn and deleted title ids, for a server whose credential is rejected. The bearer token is an access pass for viewer 0 and title 0.
@@ -970,6 +1010,22 @@ components:
         titles: {type: array, items: {$ref: '#/components/schemas/Registration'}}
         replaced_retention_seconds: {type: [integer, 'null'], description: 'If set, other content replaces a title, which is deleted this much later.'}
         trees: {type: object, additionalProperties: {$ref: '#/components/schemas/Tree'}, description: 'By manifest digest, for these titles or for earlier ones. With it, titles may be empty.'}
+        origins: {type: object, additionalProperties: {$ref: '#/components/schemas/Origins'}, description: 'By name, for these titles. They replace earlier ones. Store each manifest at /v1/metadata first.'}
+    Origins:
+      type: object
+      properties:
+        urls: {type: array, items: {type: string}, description: 'Of the file, master playlist or MPD on each origin. A query is sent with every file.'}
+        allowed_hosts: {type: array, items: {type: string}, description: 'HOST[:PORT] or *.DOMAIN[:PORT], where redirects may lead.'}
+    OriginFaults:
+      type: object
+      properties:
+        reporter_id: {type: string}
+        faults: {type: array, items: {$ref: '#/components/schemas/OriginFault'}}
+    OriginFault:
+      type: object
+      properties:
+        message: {type: string}
+        has_other_source: {type: boolean}
     Tree:
       type: object
       description: The root of a title's block hashes.
@@ -1077,6 +1133,7 @@ components:
         servers: {type: array, items: {$ref: '#/components/schemas/Server'}}
         version: {type: integer}
         served_id: {type: integer, description: 'Of a name with several titles, the last id that a server has had. The name never returns to a lower one.'}
+        origins: {$ref: '#/components/schemas/Origins'}
         tree: {$ref: '#/components/schemas/Tree'}
     Server:
       type: object
@@ -1512,7 +1569,7 @@ components:
       type: object
       required: [reason, retry_after_ms, stamp]
       properties:
-        reason: {enum: [NOT_LEADER, WRONG_SHARD, ECHO_REQUIRED, OVERLOADED, RATE_LIMITED, MAP_BEHIND, DEFERRED, NO_SOURCE, TITLE_WITHDRAWN, INVALID, NOT_GRANTED, NO_QUORUM]}
+        reason: {enum: [NOT_LEADER, WRONG_SHARD, ECHO_REQUIRED, OVERLOADED, RATE_LIMITED, MAP_BEHIND, DEFERRED, NO_SOURCE, TITLE_WITHDRAWN, INVALID, NOT_GRANTED, NO_QUORUM, USE_ORIGIN]}
         retry_after_ms: {type: integer}
         stamp: {$ref: '#/components/schemas/Stamp'}
     ShardRoute:

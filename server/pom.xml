@@ -44,6 +44,11 @@
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
     </dependency>
     <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>http-auth-aws</artifactId>
+      <version>2.61.10</version>
+    </dependency>
+    <dependency>
       <groupId>io.lindstrom</groupId>
       <artifactId>m3u8-parser</artifactId>
       <version>0.27</version>

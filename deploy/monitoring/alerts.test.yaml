@@ -64,6 +64,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: 'Titles without a live server: 1. `sowatch status` names them.'}
+  - name: a faulty origin that one tracker has heard of, and manifests that stay missing
+    interval: 1m
+    input_series:
+      - {series: 'sowatch_tracker_origin_faults{instance="a"}', values: 0 2x11}
+      - {series: 'sowatch_tracker_origin_faults{instance="b"}', values: 0x12}
+      - {series: 'sowatch_tracker_missing_manifests{instance="a"}', values: 900x3 0x9}
+      - {series: 'sowatch_tracker_missing_manifests{instance="b"}', values: 3x12}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: SowatchOriginFaulty
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: 'Faulty origins of titles: 2. `sowatch status` names them and the cause.'}
+      - eval_time: 11m
+        alertname: SowatchManifestsMissing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: 'Manifests that b lacks: 3. Remove no other tracker.'}
   - name: a sudden rise of the server share from 20% to 60%, but not twice the audience
     interval: 1m
     input_series:

@@ -132,6 +132,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Titles without a live server: {{ $value }}. `sowatch status` names them."
+      - alert: SowatchOriginFaulty
+        expr: max(sowatch_tracker_origin_faults) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Faulty origins of titles: {{ $value }}. `sowatch status` names them and the cause."
+      - alert: SowatchManifestsMissing
+        expr: sowatch_tracker_missing_manifests > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Manifests that {{ $labels.instance }} lacks: {{ $value }}. Remove no other tracker."
       - alert: SowatchServersDown
         expr: min(sowatch_tracker_servers{state="down"}) > 0
         for: 5m

@@ -101,6 +101,7 @@
       <validValue name="INVALID">9</validValue>
       <validValue name="NOT_GRANTED">10</validValue>
       <validValue name="NO_QUORUM">11</validValue>
+      <validValue name="USE_ORIGIN" sinceVersion="1">12</validValue>
     </enum>
   </types>
 

@@ -7,7 +7,7 @@ import java.util.List;
  * The piece servers, as the shards' leaders see them.
  *
  * @param slotCount of the live servers
- * @param unservedTitleCount the titles on offer that no live server holds
+ * @param unservedTitleCount the titles on offer that have no origin, and that no live server holds
  * @param unservedTitleNames the first of them
  * @param servers those that are not live first; possibly only the first of them
  * @param isUnknown whether no shard has answered, so that the other fields are empty

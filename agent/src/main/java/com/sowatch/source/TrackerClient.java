@@ -199,6 +199,11 @@ public final class TrackerClient {
     slotKilobitsPerSecond = Numbers.clamp(bitsPerSecond / 1_000, 0, Integer.MAX_VALUE);
   }
 
+  /** Declares or withdraws {@code bits} that depend on the title. */
+  public void setCapabilities(int bits, boolean isDeclared) {
+    capabilities = isDeclared ? capabilities | bits : capabilities & ~bits;
+  }
+
   /** Declares {@code bits} of {@link com.sowatch.protocol.Capabilities} in later exchanges. */
   public void addCapabilities(int bits) {
     capabilities |= bits;

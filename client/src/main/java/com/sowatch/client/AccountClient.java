@@ -61,7 +61,10 @@ public interface AccountClient {
     return this;
   }
 
-  /** Returns the client for exchanges over HTTPS. It is asked for once, and only if UDP fails. */
+  /**
+   * Returns the client for exchanges over HTTPS, if UDP fails. Requests for the metadata of a title
+   * with origins use its certificates.
+   */
   default HttpClient getHttpClient() {
     return HttpClient.newBuilder().sslContext(ClientTls.createDefaultContext()).build();
   }

@@ -120,17 +120,16 @@ public final class HttpAccountClient implements AccountClient {
         && early.titleName.equals(titleName)
         && early.grant.credential().credential().equals(credential)
         && MonotonicClock.readMs() - early.receivedMs <= MAX_EARLY_DESCRIPTOR_AGE_MS) {
-      return early.grant.descriptor();
+      return early.grant.descriptor().resolveUrls(getBaseUri());
     }
-    return sendRequest(
-        "GET", formatDescriptorPath(titleName), credential, TitleDescriptor::fromJson);
+    return sendRequest("GET", formatDescriptorPath(titleName), credential, this::parseDescriptor);
   }
 
   @Override
   public TitleDescriptor renewDescriptor(TitleDescriptor previous, Credential credential)
       throws IOException {
     String path = formatDescriptorPath(previous.name()) + "&id=" + previous.title().id();
-    return sendRequest("GET", path, credential, TitleDescriptor::fromJson);
+    return sendRequest("GET", path, credential, this::parseDescriptor);
   }
 
   @Override
@@ -138,15 +137,22 @@ public final class HttpAccountClient implements AccountClient {
       throws IOException {
     return Optional.of(
         sendRequest(
-            "GET",
-            formatDescriptorPath("") + "&id=" + titleId,
-            credential,
-            TitleDescriptor::fromJson));
+            "GET", formatDescriptorPath("") + "&id=" + titleId, credential, this::parseDescriptor));
   }
 
   @Override
   public HttpClient getHttpClient() {
     return httpClient;
+  }
+
+  private URI getBaseUri() {
+    String basePath = serviceUri.getRawPath().replaceFirst("/+$", "");
+    return URI.create(
+        serviceUri.getScheme() + "://" + serviceUri.getRawAuthority() + basePath + "/");
+  }
+
+  private TitleDescriptor parseDescriptor(byte[] json) {
+    return TitleDescriptor.fromJson(json).resolveUrls(getBaseUri());
   }
 
   private String formatDescriptorPath(String titleName) {
@@ -162,11 +168,9 @@ public final class HttpAccountClient implements AccountClient {
   private <T> T sendRequest(
       String method, String path, @Nullable Credential credential, Function<byte[], T> parser)
       throws IOException {
-    String basePath = serviceUri.getRawPath().replaceFirst("/+$", "");
+
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(
-            URI.create(
-                serviceUri.getScheme() + "://" + serviceUri.getRawAuthority() + basePath + path));
+        HttpRequest.newBuilder(URI.create(getBaseUri() + path.substring(1)));
     if (credential != null) {
       request.header("Authorization", "Bearer " + credential.toText());
     }

@@ -4,6 +4,7 @@ import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.transfer.Downloader;
 import com.sowatch.client.transfer.MetadataFetcher;
 import com.sowatch.client.transfer.MetadataRequest;
+import com.sowatch.client.transfer.OriginConnections;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
 import io.netty.channel.EventLoop;
@@ -22,6 +23,7 @@ final class MetadataProvider {
   static final Duration NO_TIMEOUT = Duration.ofMillis(Long.MAX_VALUE);
 
   final EventLoop eventLoop;
+  final OriginConnections origins;
   private final Downloader downloader;
   private final PieceCache cache;
   private final CacheWriter cacheWriter;
@@ -30,7 +32,12 @@ final class MetadataProvider {
   private volatile boolean areFetchesAborted;
 
   MetadataProvider(
-      EventLoop eventLoop, Downloader downloader, PieceCache cache, CacheWriter cacheWriter) {
+      EventLoop eventLoop,
+      Downloader downloader,
+      OriginConnections origins,
+      PieceCache cache,
+      CacheWriter cacheWriter) {
+    this.origins = origins;
     this.eventLoop = eventLoop;
     this.downloader = downloader;
     this.cache = cache;
@@ -78,7 +85,13 @@ final class MetadataProvider {
     CompletableFuture<T> fetch =
         new MetadataFetcher<>(
                 eventLoop,
-                downloader::startDownload,
+                download -> {
+                  if (OriginConnections.isForMetadataService(download)) {
+                    origins.startMetadataDownload(download, descriptorSupplier.get());
+                  } else {
+                    downloader.startDownload(download);
+                  }
+                },
                 request,
                 preference,
                 descriptorSupplier,

@@ -1,6 +1,7 @@
 package com.sowatch.client;
 
 import com.sowatch.client.ViewerListener.Outcome;
+import com.sowatch.client.logic.DirectSource;
 import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.Source;
 import com.sowatch.client.logic.Transfer;
@@ -156,7 +157,12 @@ final class PieceTransfers {
     activeTransfers.add(transfer);
     LOGGER.debug("Starting {}", transfer);
     interceptor.onTransferStarted(transfer);
-    if (path == null) {
+    if (source instanceof DirectSource.Origin origin) {
+      Objects.requireNonNull(blocks)
+          .getMetadata()
+          .origins
+          .startDownload(download, transfer, origin.index());
+    } else if (path == null) {
       downloader.startDownload(download);
     } else {
       paths.startDownload(path, download);
@@ -169,6 +175,12 @@ final class PieceTransfers {
 
   long getStartedCount() {
     return startedCount;
+  }
+
+  boolean isPeerTransferring(int piece) {
+    return activeTransfers.stream()
+        .anyMatch(
+            transfer -> !transfer.isCopy() && !transfer.isDirect() && transfer.getPiece() == piece);
   }
 
   /** Returns whether a transfer of the open title's {@code piece} is running. */

@@ -1,11 +1,15 @@
 package com.sowatch.client;
 
+import com.sowatch.client.logic.DirectSource;
 import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.client.logic.Transfer;
+import com.sowatch.client.logic.TransferEnvironment;
 import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.runtime.AgentDriver;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -21,6 +25,12 @@ final class Playback implements BlockCache.Host {
 
   /** Until the manifest is there, the viewer uploads nothing and depends on servers for hashes. */
   private static final int MAX_MANIFEST_DELAY_MS = 30_000;
+
+  /**
+   * With its manifest, a title with origins plays on without Sowatch, so it does not wait for a
+   * read.
+   */
+  private static final int MAX_ORIGIN_MANIFEST_DELAY_MS = 8_000;
 
   private static final int MAX_UNCACHED_PIECE_COUNT = 4;
 
@@ -112,6 +122,30 @@ final class Playback implements BlockCache.Host {
     }
   }
 
+  /** Blames an origin only for bytes that are certainly its own. */
+  void recordVerification(Transfer transfer, boolean isVerified, long nowMs) {
+    TransferEnvironment.CorruptBlock corrupt = PieceTransfers.getFetch(transfer).corruptBlock;
+    Transfer supplier = corrupt == null ? transfer : corrupt.supplier();
+    if (supplier.getSource() instanceof DirectSource.Origin origin
+        && (isVerified || corrupt != null || transfer.getPrevious() == null)) {
+      metadata.origins.recordVerification(origin.index(), transfer.getPiece(), isVerified);
+      failUnobtainableReads(transfer, nowMs);
+    }
+  }
+
+  /**
+   * Peers have had the piece's deadline to supply it, so its readers need not wait for their
+   * timeout.
+   */
+  void failUnobtainableReads(Transfer ended, long nowMs) {
+    int piece = ended.getPiece();
+    if (!ended.isCopy()
+        && metadata.origins.isPieceUnobtainable(piece, nowMs)
+        && !transfers.isPeerTransferring(piece)) {
+      reads.failReads(piece, new IOException("no source has the published bytes"), nowMs);
+    }
+  }
+
   void close(long nowMs) {
     isClosed = true;
     reads.close(nowMs);
@@ -139,8 +173,11 @@ final class Playback implements BlockCache.Host {
   private void checkManifestNeed(long previousTransferCount, long nowMs) {
     long transferCount = transfers.getStartedCount();
     boolean isIdle = transfers.isIdle() && transferCount == previousTransferCount;
-    if ((isIdle && transferCount > initialTransferCount)
-        || nowMs - startMs >= MAX_MANIFEST_DELAY_MS
+    boolean hasOrigins = metadata.getDescriptor().origins() != null;
+    if ((isIdle
+            && (transferCount > initialTransferCount
+                || (hasOrigins && nowMs - startMs >= 2 * IDLE_INTERVAL_MS)))
+        || nowMs - startMs >= (hasOrigins ? MAX_ORIGIN_MANIFEST_DELAY_MS : MAX_MANIFEST_DELAY_MS)
         || blocks.listPieces(PartialPiece::isComplete).size() >= MAX_UNCACHED_PIECE_COUNT) {
       metadata.requestManifest();
     } else if (!isClosed) {

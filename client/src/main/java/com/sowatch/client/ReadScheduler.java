@@ -6,6 +6,7 @@ import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Track;
+import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,6 +161,13 @@ final class ReadScheduler implements MemoryCache {
   /** Call after a request has been cancelled. */
   void removeFailedReads(long nowMs) {
     releaseReads(read -> read.result().isCompletedExceptionally(), nowMs);
+  }
+
+  void failReads(int piece, IOException failure, long nowMs) {
+    reads.stream()
+        .filter(read -> getPiece(read) == piece)
+        .forEach(read -> read.result().completeExceptionally(failure));
+    removeFailedReads(nowMs);
   }
 
   void failWaiters(long nowMs) {

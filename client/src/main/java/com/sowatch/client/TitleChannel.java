@@ -174,7 +174,14 @@ final class TitleChannel implements SeekableByteChannel {
   }
 
   private String describeFailure(int piece, IOException failure) {
-    return "cannot read piece " + piece + " of title " + title.id() + ": " + failure.getMessage();
+    String faults = openTitle.getMetadata().origins.describeFailures(piece);
+    return "cannot read piece "
+        + piece
+        + " of title "
+        + title.id()
+        + ": "
+        + failure.getMessage()
+        + (faults.isEmpty() ? "" : "; " + faults);
   }
 
   private void checkOpen() throws IOException {

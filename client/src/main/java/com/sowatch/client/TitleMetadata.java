@@ -1,6 +1,7 @@
 package com.sowatch.client;
 
 import com.sowatch.client.transfer.MetadataRequest;
+import com.sowatch.client.transfer.OriginDownloader;
 import com.sowatch.protocol.Track;
 import com.sowatch.protocol.content.BlockHashes;
 import com.sowatch.protocol.content.FileIndex;
@@ -31,11 +32,14 @@ import org.jspecify.annotations.Nullable;
  * fetches the parts that reads need until the whole manifest is there. The manifest also stands in
  * for a tree that the servers do not supply. Thread-safe; never block on the event loop.
  */
-final class TitleMetadata implements TitleFiles.Index {
+final class TitleMetadata implements TitleFiles.Index, OriginDownloader.TitleState {
   /** A manifest of this size delays no start, and so is fetched before the title opens. */
   private static final int MAX_EAGER_MANIFEST_BYTES = 16 * 1_024;
 
   private static final int RETRY_DELAY_MS = 2_000;
+
+  /** It gets no work for a title without origins. */
+  final OriginDownloader origins;
 
   private final MetadataProvider provider;
   private final TitleGrant grant;
@@ -61,6 +65,7 @@ final class TitleMetadata implements TitleFiles.Index {
     this.grant = grant;
     this.readTimeout = readTimeout;
     descriptor = grant.getDescriptor();
+    origins = new OriginDownloader(provider.origins, this);
   }
 
   /** Starts the renewals of {@code grant}, and blocks for the header or the manifest. */
@@ -89,8 +94,14 @@ final class TitleMetadata implements TitleFiles.Index {
     return wasHeaderRefused && findHeader() == null;
   }
 
-  TitleDescriptor getDescriptor() {
-    return descriptor;
+  @Override
+  public TitleDescriptor getDescriptor() {
+    return grant.getDescriptor();
+  }
+
+  @Override
+  public void requestDescriptor() {
+    grant.requestUrgentRenewal();
   }
 
   /** A single file has none. */
@@ -99,7 +110,8 @@ final class TitleMetadata implements TitleFiles.Index {
     return known != null ? known.getTracks() : Objects.requireNonNull(findHeader()).tracks();
   }
 
-  @Nullable Manifest findManifest() {
+  @Override
+  public @Nullable Manifest findManifest() {
     return findResult(manifest);
   }
 
@@ -177,6 +189,7 @@ final class TitleMetadata implements TitleFiles.Index {
   /** Ends all fetches, and fails the calls that wait for them. */
   void close() {
     isClosed = true;
+    origins.close();
     var failure = new ClosedChannelException();
     opening.completeExceptionally(failure);
     manifest.completeExceptionally(failure);
@@ -187,6 +200,7 @@ final class TitleMetadata implements TitleFiles.Index {
     var unused =
         manifest.thenRun(() -> {
           parts.clear();
+          origins.updateSignatures();
           opening.complete(null);
         });
     Manifest cached = provider.findCachedManifest(descriptor);

@@ -1,14 +1,22 @@
 package com.sowatch.client;
 
+import com.sowatch.client.transfer.OriginConnections;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.tls.ClientTls;
+import com.sowatch.source.origin.OriginClient;
 import com.sowatch.source.runtime.IoThreads;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The options of a {@link Viewer}. */
@@ -27,6 +35,8 @@ public final class ViewerBuilder {
   long copyBytesPerHour;
   Duration readTimeout = Duration.ofSeconds(60);
   @Nullable IoThreads threads;
+  Supplier<SSLContext> originTls = ClientTls::createDefaultContext;
+  UnaryOperator<URI> originSigner = UnaryOperator.identity();
   ViewerListener listener = new ViewerListener() {};
   ViewerInterceptor interceptor = new ViewerInterceptor() {};
 
@@ -107,6 +117,22 @@ public final class ViewerBuilder {
     return this;
   }
 
+  /** Sets the certificates that origins must have; by default, those that the JDK trusts. */
+  public ViewerBuilder setOriginSslContext(SSLContext context) {
+    originTls = () -> context;
+    return this;
+  }
+
+  /**
+   * Lets the application sign the URL of each request to an origin, on the same host. {@code
+   * signer} must be thread-safe, and may block. Without it, only the account service's signatures
+   * are used.
+   */
+  public ViewerBuilder setOriginSigner(UnaryOperator<URI> signer) {
+    originSigner = signer;
+    return this;
+  }
+
   /** Runs on shared threads, which the caller closes after its viewers. */
   public ViewerBuilder setThreads(IoThreads sharedThreads) {
     threads = sharedThreads;
@@ -133,5 +159,13 @@ public final class ViewerBuilder {
     return localAddress == null || localAddress.isAnyLocalAddress()
         ? account
         : account.selectFamily(Endpoint.fromAddress(localAddress, 0).getFamily());
+  }
+
+  OriginConnections createOriginConnections(EventLoop eventLoop) {
+    return new OriginConnections(
+        eventLoop,
+        new OriginClient.Settings(originTls, localAddress),
+        new OriginClient.Settings(() -> account.getHttpClient().sslContext(), localAddress),
+        originSigner);
   }
 }

@@ -19,6 +19,8 @@ public interface ViewerListener {
   /**
    * One request for a piece, or for a part of one.
    *
+   * @param sourceId for an origin, -1 minus its index in the descriptor. Its endpoint is 0.0.0.0:0
+   * @param isServer true for an origin too
    * @param isDirect whether a server was asked without an assignment
    * @param isRelayed whether the peer was reached through a relay, which is at {@code
    *     sourceEndpoint}

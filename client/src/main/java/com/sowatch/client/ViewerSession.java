@@ -125,7 +125,9 @@ final class ViewerSession
     cacheWriter =
         new CacheWriter(cache, state::restoreFiles, inventory, options.cacheBytes, diskExecutor);
     downloader = new Downloader(eventLoop, options.localAddress);
-    metadataProvider = new MetadataProvider(eventLoop, downloader, cache, cacheWriter);
+    metadataProvider =
+        new MetadataProvider(
+            eventLoop, downloader, options.createOriginConnections(eventLoop), cache, cacheWriter);
     paths =
         new PeerPaths(
             eventLoop,
@@ -297,6 +299,7 @@ final class ViewerSession
     driver.postEvent(nowMs -> {
       if (playing != null && playing.title == title) {
         useGrant(title.getGrant(), nowMs);
+        title.getMetadata().origins.updateSignatures();
       }
     });
   }
@@ -310,6 +313,7 @@ final class ViewerSession
       }
       cacheWriter.abandonStores();
       downloader.closeIdleConnections();
+      metadataProvider.origins.close();
       paths.closePaths();
       discovery.setLocalEndpoint(null);
       server.close();
@@ -435,11 +439,17 @@ final class ViewerSession
   @Override
   public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
     getAgent().onTransferFailed(transfer, failure, nowMs);
+    if (playing != null) {
+      playing.failUnobtainableReads(transfer, nowMs);
+    }
   }
 
   @Override
   public void onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
     getAgent().onTransferFinished(transfer, isVerified, nowMs);
+    if (playing != null) {
+      playing.recordVerification(transfer, isVerified, nowMs);
+    }
   }
 
   @Override
@@ -521,7 +531,11 @@ final class ViewerSession
     transport.setAccessPass(grant.getPass());
     anyTracker = descriptor.trackers().getRoute(0).replicas().get(0);
     transport.setUrls(descriptor.exchangeUrls());
-    getAgent().applyDescriptor(descriptor.trackers(), descriptor.servers());
+    getAgent()
+        .applyDescriptor(
+            descriptor.trackers(),
+            descriptor.servers(),
+            descriptor.origins() == null ? 0 : descriptor.origins().urls().size());
     getAgent().delayJoin(descriptor.joinDelayMs(), nowMs);
   }
 

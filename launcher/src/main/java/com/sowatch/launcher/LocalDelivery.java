@@ -57,7 +57,9 @@ public final class LocalDelivery {
             List.of(),
             AccountConfig.ForwardedHeader.X_FORWARDED_FOR,
             false,
-            true);
+            true,
+            List.of(),
+            null);
     accountService = startRole(AccountConfig.ROLE, "account", config);
     processesByProbe.put(accountUri.resolve("/healthz"), accountService);
   }

@@ -16,5 +16,8 @@ public final class Capabilities {
   /** The peer follows a {@link TitleMove}. */
   public static final int TITLE_MOVES = 4;
 
+  /** The demanded title has an origin, so the client takes {@link RefusalReason#USE_ORIGIN}. */
+  public static final int ORIGIN = 128;
+
   private Capabilities() {}
 }

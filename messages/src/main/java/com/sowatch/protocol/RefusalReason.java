@@ -25,7 +25,11 @@ public enum RefusalReason {
   /** The exchange has a demand, and no valid access pass of its sender for that title. */
   NOT_GRANTED,
   /** This replica has known no leader for longer than an election takes. */
-  NO_QUORUM;
+  NO_QUORUM,
+  /**
+   * No failure: for lack of a peer or a server, the viewer is to use its origin for the retry time.
+   */
+  USE_ORIGIN;
 
   /** Returns whether the exchange has not reached a leader, and is still pending. */
   public boolean isFromNonLeader() {

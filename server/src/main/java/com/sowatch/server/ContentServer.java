@@ -13,6 +13,7 @@ import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.server.catalogue.CatalogueFile;
 import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.server.catalogue.OriginDownload;
 import com.sowatch.server.catalogue.TitleSynchronizer;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.server.content.TitleCopier;
@@ -239,7 +240,7 @@ public final class ContentServer implements AutoCloseable {
     return SourceIdentity.derive(seed.getSeed());
   }
 
-  private void startSynchronizer(AdminClient admin, long serverId) {
+  private void startSynchronizer(AdminClient admin, long serverId) throws IOException {
     var settings =
         new TitleSynchronizer.Settings(
             config.compileCopiedTitles(),
@@ -250,7 +251,8 @@ public final class ContentServer implements AutoCloseable {
                 .getAddress(),
             accessKeys::readValue,
             content::findUndamagedVersion,
-            content::isScanned);
+            content::isScanned,
+            OriginDownload.Settings.load(config.originSigning(), config.originTrustFile()));
     resources.push(
         new TitleSynchronizer(
             catalogue, admin, new TitleCopier(config.contentDirectory()), settings));

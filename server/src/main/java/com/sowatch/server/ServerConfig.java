@@ -8,6 +8,7 @@ import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.server.origin.OriginSigning;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -30,8 +31,11 @@ import org.jspecify.annotations.Nullable;
  * @param healthAddress serves {@code /healthz}, {@code /readyz} and {@code /metrics}
  * @param healthTls required if {@code healthAddress} is not on loopback
  * @param copiedTitles patterns, with {@code *} for any text, of the titles that the server copies
- *     from other servers. Empty by default, because a catalogue can exceed the disk; set {@code
- *     ["*"]} on a server that is to hold everything. See journal/title-lifecycle.md
+ *     from other servers or from origins. Empty by default, because a catalogue can exceed the
+ *     disk; set {@code ["*"]} on a server that is to hold everything. See
+ *     journal/title-lifecycle.md
+ * @param originSigning for copies from origins that need signed URLs
+ * @param originTrustFile PEM certificates to trust for origins, instead of the JDK's
  */
 public record ServerConfig(
     @Default("127.0.0.1:7410") Endpoint listenAddress,
@@ -45,7 +49,9 @@ public record ServerConfig(
     @Default("35") int drainSeconds,
     @Default("127.0.0.1:7411") Endpoint healthAddress,
     @Nullable TlsFiles healthTls,
-    @Default("[]") List<String> copiedTitles) {
+    @Default("[]") List<String> copiedTitles,
+    @Default("[]") List<OriginSigning> originSigning,
+    @Nullable Path originTrustFile) {
   public static final String ROLE = "server";
 
   private static final int MIN_SLOT_MBIT = 8;
@@ -83,7 +89,9 @@ public record ServerConfig(
         drainSeconds,
         healthAddress,
         healthTls,
-        copiedTitles);
+        copiedTitles,
+        List.of(),
+        null);
   }
 
   /** Returns the trackers in the address family that this server is to be seen in. */

@@ -8,6 +8,7 @@ import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.server.catalogue.OriginDownload;
 import com.sowatch.server.catalogue.TitleSynchronizer;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.server.content.TitleCopier;
@@ -124,7 +125,8 @@ class HungFileTest {
               InetAddress.getLoopbackAddress(),
               KeyRing.generate()::deriveAccessKeys,
               _ -> null,
-              _ -> true);
+              _ -> true,
+              OriginDownload.Settings.load(List.of(), null));
 
       try (var _ =
           new TitleSynchronizer(catalogue, tracker.client, new TitleCopier(directory), settings)) {

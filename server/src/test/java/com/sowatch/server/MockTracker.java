@@ -221,6 +221,7 @@ public final class MockTracker implements AutoCloseable {
                 : List.of(new ServerAddress(serverId, address)),
             record.version(),
             servedId,
+            null,
             null));
   }
 }

@@ -22,6 +22,7 @@ import com.sowatch.tracker.admin.FollowerRoutes;
 import com.sowatch.tracker.admin.JoinRateRoutes;
 import com.sowatch.tracker.admin.MonitoringRoutes;
 import com.sowatch.tracker.admin.NodeWarnings;
+import com.sowatch.tracker.admin.OriginHealth;
 import com.sowatch.tracker.admin.PolicyRoutes;
 import com.sowatch.tracker.admin.TitleRoutes;
 import com.sowatch.tracker.admin.TrafficRecorder;
@@ -34,6 +35,10 @@ import com.sowatch.tracker.control.RepeatingTask;
 import com.sowatch.tracker.control.SplitRealigner;
 import com.sowatch.tracker.map.ControlMapCluster;
 import com.sowatch.tracker.map.MapService;
+import com.sowatch.tracker.metadata.MetadataRepair;
+import com.sowatch.tracker.metadata.MetadataReplicator;
+import com.sowatch.tracker.metadata.MetadataRoutes;
+import com.sowatch.tracker.metadata.MetadataStore;
 import com.sowatch.tracker.shard.DataPlane;
 import com.sowatch.tracker.shard.ExchangeHandler;
 import java.io.IOException;
@@ -53,6 +58,7 @@ import org.slf4j.LoggerFactory;
 public final class Tracker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Tracker.class);
   private static final String IDENTITY_PURPOSE = "cluster";
+  private static final int MAX_METADATA_CALL_COUNT = 64;
 
   private final TrackerConfig config;
   private final KeyFile keys;
@@ -156,7 +162,9 @@ public final class Tracker implements AutoCloseable {
             new RepeatingTask(
                 "catalogue", CatalogueMaintenance.STEP_INTERVAL, maintenance::runStep))
         .start();
-    new CatalogueRoutes(plane, keys::getKeyRing, maintenance).addRoutes(http);
+    MetadataReplicator metadata = startMetadata(plane, adminClient, maps, http);
+    OriginHealth origins = startOriginHealth(plane, metadata, http);
+    new CatalogueRoutes(plane, keys::getKeyRing, maintenance, metadata).addRoutes(http);
     var followers =
         new FollowerRoutes(config.clusterId(), plane.getStore(), keys::getKeyRing, maintenance);
     followers.addRoutes(http);
@@ -166,13 +174,14 @@ public final class Tracker implements AutoCloseable {
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
     FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane, maps::getTopology));
     var warnings = new NodeWarnings(plane, config.shardCount(), readCertificateExpiries());
-    new ClusterRoutes(config.clusterId(), plane, fleet, followers, warnings).addRoutes(http);
-    new BackupRoutes(plane, maps, config.dataDirectory().resolve(".restore-staging"))
+    new ClusterRoutes(config.clusterId(), plane, fleet, followers, warnings, origins)
+        .addRoutes(http);
+    new BackupRoutes(plane, maps, metadata, config.dataDirectory().resolve(".restore-staging"))
         .addRoutes(http);
     new PolicyRoutes(plane, maps, fleet).addRoutes(http);
     addPart(
             new MonitoringRoutes(
-                plane, dataPlane.getMetrics(), traffic, fleet, followers, warnings))
+                plane, dataPlane.getMetrics(), traffic, fleet, followers, warnings, origins))
         .addRoutes(http);
     addPart(maps).start(http);
     adminRoutes = http.listRoutes();
@@ -181,13 +190,36 @@ public final class Tracker implements AutoCloseable {
 
     startMapTasks(plane, maps);
     startKeyReload(plane, dataPlane, identity);
+    logAddresses();
+  }
+
+  private void logAddresses() {
     LOG.info(
         "tracker {} of cluster {} listens on {} (datagrams), {} (replication) and {} (admin)",
         config.nodeId(),
         config.clusterId(),
         config.datagramAddress(),
         config.replicationAddress(),
-        admin.address());
+        config.admin().address());
+  }
+
+  private MetadataReplicator startMetadata(
+      ControlPlane plane, AdminClient client, MapService maps, HttpService http) {
+    var store = new MetadataStore(config.dataDirectory().resolve(MetadataStore.DIRECTORY_NAME));
+    MetadataReplicator replicator = addPart(new MetadataReplicator(plane, store, client));
+    new MetadataRoutes(plane, store, replicator)
+        .addRoutes(http, handler -> maps.limitHandler(handler, MAX_METADATA_CALL_COUNT));
+    return replicator;
+  }
+
+  private OriginHealth startOriginHealth(
+      ControlPlane plane, MetadataReplicator metadata, HttpService http) {
+    var repair = new MetadataRepair(plane, metadata);
+    addPart(new RepeatingTask("metadata-repair", MetadataRepair.STEP_INTERVAL, repair::runStep))
+        .start();
+    var health = new OriginHealth(plane, repair);
+    health.addRoutes(http);
+    return health;
   }
 
   private void startMapTasks(ControlPlane plane, MapService maps) {

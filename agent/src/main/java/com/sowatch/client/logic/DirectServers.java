@@ -1,47 +1,24 @@
 package com.sowatch.client.logic;
 
-import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
-import com.sowatch.protocol.KeyFingerprint;
-import com.sowatch.protocol.ServerAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The servers that a viewer asks without an assignment. It stays with one until that one fails. */
+/**
+ * The servers and origins that a viewer asks without an assignment. It stays with one until that
+ * one fails.
+ */
 final class DirectServers {
-  /** A server on the direct path. */
-  record DirectSource(ServerAddress address) implements Source {
-    @Override
-    public long getSourceId() {
-      return address.serverId();
-    }
-
-    @Override
-    public Endpoint getEndpoint() {
-      return address.endpoint();
-    }
-
-    @Override
-    public boolean isServer() {
-      return true;
-    }
-
-    @Override
-    public @Nullable KeyFingerprint getKeyFingerprint() {
-      return address.keyFingerprint();
-    }
-  }
-
   /** Short, because a descriptor is outdated for some seconds after servers have changed. */
   private static final int DESCRIPTOR_REQUEST_SPACING_MS = 2_000;
 
   private static final int AVOIDANCE_MS = 5_000;
 
-  private record Failure(Endpoint endpoint, long timeMs) {}
+  private record Failure(Object key, long timeMs) {}
 
-  private List<ServerAddress> servers = List.of();
+  private List<DirectSource> servers = List.of();
   private int index;
   private long nextRequestMs = Long.MIN_VALUE;
   private @Nullable SearchSchedule schedule;
@@ -51,10 +28,10 @@ final class DirectServers {
   private List<Failure> failures = List.of();
 
   /** The servers that were slow or have lost a comparison, the least recent first. */
-  private List<Endpoint> slowEndpoints = List.of();
+  private List<Object> slowKeys = List.of();
 
   /** An empty list is ignored: failures of the old servers are what prompts the next descriptor. */
-  void setServers(List<ServerAddress> newServers) {
+  void setServers(List<DirectSource> newServers) {
     if (!newServers.isEmpty() && !newServers.equals(servers)) {
       servers = newServers;
       // A search goes on, since the account service does not know what this viewer cannot reach.
@@ -71,35 +48,39 @@ final class DirectServers {
       return null;
     }
     for (int count = 0;
-        count < servers.size() && wasUnreachable(servers.get(index).endpoint(), nowMs);
+        count < servers.size() && wasUnreachable(servers.get(index).getKey(), nowMs);
         count++) {
       index = (index + 1) % servers.size();
     }
-    return new DirectSource(servers.get(index));
+    return servers.get(index);
   }
 
   /** Returns whether {@code source} was recently unreachable, and some direct server was not. */
   boolean hasBetterServer(Source source, long nowMs) {
-    return wasUnreachable(source.getEndpoint(), nowMs)
-        && servers.stream().anyMatch(server -> !wasUnreachable(server.endpoint(), nowMs));
+    return wasUnreachable(source.getKey(), nowMs)
+        && servers.stream().anyMatch(server -> !wasUnreachable(server.getKey(), nowMs));
   }
 
   /** Returns the server, other than {@code source}, that has not been slow for the longest. */
   @Nullable DirectSource selectAlternative(Source source) {
     return servers.stream()
-        .filter(server -> !server.endpoint().equals(source.getEndpoint()))
-        .min(Comparator.comparingInt(server -> slowEndpoints.indexOf(server.endpoint())))
-        .map(DirectSource::new)
+        .filter(server -> !server.getKey().equals(source.getKey()))
+        .min(Comparator.comparingInt(server -> slowKeys.indexOf(server.getKey())))
         .orElse(null);
   }
 
   void recordSlowServer(Source server) {
-    slowEndpoints = new ArrayList<>(slowEndpoints);
-    slowEndpoints.remove(server.getEndpoint());
-    slowEndpoints.add(server.getEndpoint());
-    if (slowEndpoints.size() > servers.size()) {
-      slowEndpoints.remove(0);
+    slowKeys = new ArrayList<>(slowKeys);
+    slowKeys.remove(server.getKey());
+    slowKeys.add(server.getKey());
+    if (slowKeys.size() > servers.size()) {
+      slowKeys.remove(0);
     }
+  }
+
+  /** Returns whether the title has an origin. They follow the servers. */
+  boolean hasOrigin() {
+    return !servers.isEmpty() && servers.get(servers.size() - 1) instanceof DirectSource.Origin;
   }
 
   int getServerCount() {
@@ -129,31 +110,31 @@ final class DirectServers {
 
   /** Takes the failure of any server, listed or direct. */
   void recordFailure(Source server, @Nullable FailureKind failure, long nowMs) {
-    if (failure == FailureKind.UNREACHABLE && !wasUnreachable(server.getEndpoint(), nowMs)) {
+    if (failure == FailureKind.UNREACHABLE && !wasUnreachable(server.getKey(), nowMs)) {
       failures = new ArrayList<>(failures);
-      failures.add(new Failure(server.getEndpoint(), nowMs));
+      failures.add(new Failure(server.getKey(), nowMs));
     }
     if (failure == FailureKind.SLOW) {
       recordSlowServer(server);
     }
-    if (server instanceof DirectSource direct && direct.address().equals(servers.get(index))) {
+    if (server instanceof DirectSource && server.equals(servers.get(index))) {
       index = (index + 1) % servers.size();
     }
   }
 
   /** Makes {@code server}, which has answered a search, the current one. */
   void recordAnswer(DirectSource server) {
-    index = Math.max(0, servers.indexOf(server.address()));
+    index = Math.max(0, servers.indexOf(server));
     failures = new ArrayList<>(failures);
-    failures.removeIf(failure -> failure.endpoint().equals(server.getEndpoint()));
+    failures.removeIf(failure -> failure.key().equals(server.getKey()));
   }
 
-  private boolean wasUnreachable(Endpoint endpoint, long nowMs) {
+  private boolean wasUnreachable(Object key, long nowMs) {
     if (failures.isEmpty()) {
       return false;
     }
     failures.removeIf(failure -> nowMs - failure.timeMs() >= AVOIDANCE_MS);
-    return failures.stream().anyMatch(failure -> failure.endpoint().equals(endpoint));
+    return failures.stream().anyMatch(failure -> failure.key().equals(key));
   }
 
   /** Returns whether a descriptor may be requested now, and if so, counts it as requested. */

@@ -64,6 +64,12 @@ final class LeaseTable implements SourceSelector {
   /** Runs from when a due piece has no lease until the next list, across pieces and reads. */
   private long listTimeoutMs = Long.MAX_VALUE;
 
+  /** Until then, pieces without a lease come from an origin. */
+  private long originEndMs = Long.MIN_VALUE;
+
+  private boolean hasOnlyOrigins;
+  private boolean isOriginAdvised;
+
   LeaseTable(PathTable paths) {
     this.paths = paths;
   }
@@ -93,10 +99,17 @@ final class LeaseTable implements SourceSelector {
         }
       }
     }
-    hasUncoveredPiece |= !isInRange && playbackTimeMs < nowMs + COVERAGE_HORIZON_MS;
+    // Where a list would have a server as the bridge to a peer's window, it has nothing.
+    isOriginAdvised =
+        isInRange
+            ? hasOnlyOrigins && !isCovered && !isReplacementNeeded && urgency == Urgency.DUE
+            : nowMs < originEndMs;
+    hasUncoveredPiece |=
+        !isInRange && !isOriginAdvised && playbackTimeMs < nowMs + COVERAGE_HORIZON_MS;
     if (best != null) {
       best.isBusy = true;
     } else if ((urgency == Urgency.DUE || urgency == Urgency.CRITICAL)
+        && !isOriginAdvised
         && blockedPiece < 0
         && (!isCovered || isReplacementNeeded)) {
       blockedPiece = piece;
@@ -171,6 +184,19 @@ final class LeaseTable implements SourceSelector {
     requestSources();
     dropLeases(lease -> lease == missed);
     return true;
+  }
+
+  @Override
+  public boolean isOriginAdvised() {
+    return isOriginAdvised;
+  }
+
+  void setHasOnlyOrigins(boolean newHasOnlyOrigins) {
+    hasOnlyOrigins = newHasOnlyOrigins;
+  }
+
+  void setOriginEndMs(long endMs) {
+    originEndMs = endMs;
   }
 
   @Override
@@ -268,6 +294,7 @@ final class LeaseTable implements SourceSelector {
   /** Adopts a list. Its leases count from {@code firstSentMs}, which precedes their grant. */
   void applyList(int shardId, SourceList list, long firstSentMs, long nowMs) {
     boolean hasPeer = false;
+    originEndMs = Long.MIN_VALUE;
     listTimeoutMs = Long.MAX_VALUE;
     isReplacementNeeded = false;
     List<LeasedSource> listed = new ArrayList<>(list.assignments().size());

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An assignment, kept current by later lists and extensions. */
-final class LeasedSource implements Source {
+final class LeasedSource implements Source.Listed {
   /** About the notice that a source gives before it evicts a piece. */
   private static final int FORMER_RANGE_MS = 12_000;
 

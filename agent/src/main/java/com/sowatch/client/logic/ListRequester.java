@@ -154,6 +154,7 @@ final class ListRequester implements TrackerClient.Delegate {
       isMoving = false;
       isListRefused = false;
       listNotBeforeMs = Long.MIN_VALUE;
+      leaseTable.setOriginEndMs(Long.MIN_VALUE);
       membership.joinTitle(newTitle == null ? -1 : newTitle.id(), nowMs);
     }
   }
@@ -395,7 +396,10 @@ final class ListRequester implements TrackerClient.Delegate {
       leaseTable.applyList(link.getShardId(), list, firstSentMs, nowMs);
       isMoving = false;
     }
-    if (reply.refusal() != null && exchange.purpose().isListRequest()) {
+    if (reply.refusal() != null && reply.refusal().reason() == RefusalReason.USE_ORIGIN) {
+      leaseTable.setOriginEndMs(nowMs + reply.refusal().retryAfterMs());
+      isMoving = false;
+    } else if (reply.refusal() != null && exchange.purpose().isListRequest()) {
       listNotBeforeMs = nowMs + reply.refusal().retryAfterMs();
       isListRefused = true;
       if (!isJoined && reply.refusal().reason() == RefusalReason.OVERLOADED) {

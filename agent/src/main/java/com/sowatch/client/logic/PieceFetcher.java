@@ -6,6 +6,7 @@ import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Track;
 import com.sowatch.protocol.Usage;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,17 @@ public final class PieceFetcher {
 
   /** Sets the servers for the direct path, best first. */
   public void setDirectServers(List<ServerAddress> servers) {
-    directServers.setServers(servers);
+    setDirectSources(servers, 0);
+  }
+
+  /** The origins come after the servers. */
+  void setDirectSources(List<ServerAddress> servers, int originCount) {
+    List<DirectSource> sources = new ArrayList<>();
+    servers.forEach(server -> sources.add(new DirectSource.Server(server)));
+    for (int index = 0; index < originCount; index++) {
+      sources.add(new DirectSource.Origin(index));
+    }
+    directServers.setServers(sources);
   }
 
   /** Joins or seeks: {@code piece} is played now, and later pieces follow by the clock. */

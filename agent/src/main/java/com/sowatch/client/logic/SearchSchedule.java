@@ -1,7 +1,5 @@
 package com.sowatch.client.logic;
 
-import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.ServerAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,8 +45,8 @@ final class SearchSchedule {
     boolean isOverloaded;
   }
 
-  private final Map<Endpoint, Candidate> candidatesByEndpoint = new HashMap<>();
-  private List<ServerAddress> servers = List.of();
+  private final Map<Object, Candidate> candidatesByKey = new HashMap<>();
+  private List<DirectSource> servers = List.of();
 
   /** One for each of {@code servers}. */
   private final List<Candidate> candidates = new ArrayList<>();
@@ -86,10 +84,10 @@ final class SearchSchedule {
   }
 
   /** Keeps what is known about earlier servers, since a later descriptor may name them again. */
-  void setServers(List<ServerAddress> newServers) {
+  void setServers(List<DirectSource> newServers) {
     servers = newServers;
     candidates.clear();
-    newServers.forEach(server -> candidates.add(getCandidate(server.endpoint())));
+    newServers.forEach(server -> candidates.add(getCandidate(server)));
   }
 
   boolean hasRequested() {
@@ -108,7 +106,7 @@ final class SearchSchedule {
    * @param firstIndex where to begin among the servers that have not been requested
    * @param hasOtherTransfer whether a transfer outside the search may still deliver the piece
    */
-  @Nullable ServerAddress takeServer(int firstIndex, boolean hasOtherTransfer, long nowMs) {
+  @Nullable DirectSource takeServer(int firstIndex, boolean hasOtherTransfer, long nowMs) {
     int minSpacingMs =
         Math.max(1, Math.min(RequestPace.MIN_SPACING_MS, PASS_MS / Math.max(1, servers.size())));
     // The direct attempt counts as the first request.
@@ -143,7 +141,7 @@ final class SearchSchedule {
 
   /** Returns false if the response to the connected {@code request} would add to a congestion. */
   boolean admitConnection(Transfer request, long nowMs) {
-    Candidate candidate = getCandidate(request.getSource().getEndpoint());
+    Candidate candidate = getCandidate(request.getSource());
     if (nowMs < congestionEndMs && !candidate.isAdmitted) {
       if (exclusiveRequest != null && nowMs < exclusiveEndMs) {
         return false;
@@ -179,7 +177,7 @@ final class SearchSchedule {
   }
 
   private Candidate closeRequest(Transfer request, long requestedMs) {
-    Candidate candidate = getCandidate(request.getSource().getEndpoint());
+    Candidate candidate = getCandidate(request.getSource());
     extendedRequest = request == extendedRequest ? null : extendedRequest;
     exclusiveRequest = request == exclusiveRequest ? null : exclusiveRequest;
     openCount -= candidate.isOpen ? 1 : 0;
@@ -227,7 +225,7 @@ final class SearchSchedule {
             : lastTrailingRequestMs + Math.min(backoffMs, TRAILING_SPACING_MS));
   }
 
-  private Candidate getCandidate(Endpoint endpoint) {
-    return candidatesByEndpoint.computeIfAbsent(endpoint, ignored -> new Candidate());
+  private Candidate getCandidate(Source source) {
+    return candidatesByKey.computeIfAbsent(source.getKey(), ignored -> new Candidate());
   }
 }

@@ -1,7 +1,6 @@
 package com.sowatch.client.logic;
 
 import com.sowatch.protocol.FailureKind;
-import com.sowatch.protocol.ServerAddress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +48,9 @@ final class ServerSearch extends Hedge {
     if (schedule.hasRequested() && servers.tryRequestDescriptor(nowMs)) {
       environment.requestDescriptor();
     }
-    ServerAddress server = schedule.takeServer(servers.getIndex(), job.getAttempt() != null, nowMs);
+    DirectSource server = schedule.takeServer(servers.getIndex(), job.getAttempt() != null, nowMs);
     if (server != null) {
-      startRequest(job.createTransfer(new DirectServers.DirectSource(server), nowMs));
+      startRequest(job.createTransfer(server, nowMs));
     }
     return schedule.getNextPollMs();
   }

@@ -65,7 +65,7 @@ final class SourceChooser {
         job.getDeadlineMs() - link.estimateTimeMs(job.getMissingBytes() - receivedBytes);
     SourceSelector.Urgency urgency = computeUrgency(job, latestStartMs, nowMs);
     source = acquireListedSource(queue, job, urgency, nowMs);
-    if (source == null && isListUseless(job)) {
+    if (source == null && (isListUseless(job) || isOriginDue(job, urgency))) {
       source = directServers.selectServer(nowMs);
     }
     if (source != null) {
@@ -79,6 +79,14 @@ final class SourceChooser {
               ? Choice.waitUntil(Long.MAX_VALUE)
               : chooseDirectServer(job, latestStartMs, nowMs);
     };
+  }
+
+  /** An origin stands for a listed server, so it gets a server's lead, and every critical piece. */
+  private boolean isOriginDue(PieceJob job, SourceSelector.Urgency urgency) {
+    return directServers.hasOrigin()
+        && urgency != SourceSelector.Urgency.SPECULATIVE
+        && !job.isSearching()
+        && (urgency == SourceSelector.Urgency.CRITICAL || selector.isOriginAdvised());
   }
 
   /** A player counts a wait as a slow link, and the wait would only bring another server. */

@@ -69,6 +69,13 @@ public interface SourceSelector {
     return false;
   }
 
+  /**
+   * Returns whether the piece of the latest {@link #acquireSource} would get no source by waiting.
+   */
+  default boolean isOriginAdvised() {
+    return false;
+  }
+
   /** Such a piece is being fetched, and the next one will need a source. */
   default void onDirectStart() {}
 

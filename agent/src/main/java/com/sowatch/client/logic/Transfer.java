@@ -114,7 +114,7 @@ public final class Transfer {
 
   /** Returns whether the fetcher is asking a server directly, for lack of any other source. */
   public boolean isDirect() {
-    return source instanceof DirectServers.DirectSource;
+    return source instanceof DirectSource;
   }
 
   /** Returns the transfer that supplied the bytes from its own offset up to this one's, or null. */

@@ -326,7 +326,7 @@ final class TransferRunner {
       discardSource(job, previous, FailureKind.SLOW, nowMs);
     }
     cancelJob(job, nowMs);
-    directServers.recordAnswer((DirectServers.DirectSource) request.getSource());
+    directServers.recordAnswer((DirectSource) request.getSource());
     beginAttempt(queue, job, request, nowMs);
     recordProgress(job, nowMs);
   }

@@ -126,8 +126,16 @@ public final class ViewerAgent {
 
   /** Adopts the trackers and the direct servers, best first, of a title's descriptor. */
   public void applyDescriptor(TrackerDirectory directory, List<ServerAddress> servers) {
+    applyDescriptor(directory, servers, 0);
+  }
+
+  /** For a title that also has origins. */
+  public void applyDescriptor(
+      TrackerDirectory directory, List<ServerAddress> servers, int originCount) {
     client.updateDirectory(directory);
-    fetcher.setDirectServers(servers);
+    client.setCapabilities(Capabilities.ORIGIN, originCount > 0);
+    fetcher.setDirectSources(servers, originCount);
+    leaseTable.setHasOnlyOrigins(originCount > 0 && servers.isEmpty());
   }
 
   /** Forgets the versions of maps and routes, because a new peer id may be another cluster's. */

@@ -48,9 +48,10 @@ class DirectServersTest {
     return server;
   }
 
-  private static List<ServerAddress> createServers(int... serverIds) {
+  private static List<DirectSource> createServers(int... serverIds) {
     return IntStream.of(serverIds)
-        .mapToObj(id -> new ServerAddress(id, Endpoint.fromIpv4(id, 1)))
+        .<DirectSource>mapToObj(
+            id -> new DirectSource.Server(new ServerAddress(id, Endpoint.fromIpv4(id, 1))))
         .toList();
   }
 }

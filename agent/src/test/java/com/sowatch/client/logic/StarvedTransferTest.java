@@ -83,7 +83,8 @@ class StarvedTransferTest extends ClusterFixture {
     var link = new LinkEstimator(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
     link.recordSample(new LinkEstimator.Sample(200, 200));
     var servers = new DirectServers();
-    servers.setServers(cluster.servers);
+    servers.setServers(
+        cluster.servers.stream().<DirectSource>map(DirectSource.Server::new).toList());
     var runner =
         new TransferRunner(
             link, new LeaseTable(new PathTable(viewer)), servers, new UsageCounter(), viewer);

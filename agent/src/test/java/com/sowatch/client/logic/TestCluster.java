@@ -194,6 +194,7 @@ final class TestCluster {
   final List<TestShard> shards = new ArrayList<>();
   final Map<Long, TestNode> nodes = new LinkedHashMap<>();
   final List<ServerAddress> servers = new ArrayList<>();
+  final List<TestOrigin> origins = new ArrayList<>();
   final PromiseChecker checker = new PromiseChecker();
   long nowMs;
   long deliveredBytes;

@@ -54,7 +54,10 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
 
     Download(Transfer transfer) {
       this.transfer = transfer;
-      source = requireNonNull(cluster.nodes.get(transfer.getSource().getSourceId()));
+      source =
+          transfer.getSource() instanceof DirectSource.Origin origin
+              ? cluster.origins.get(origin.index())
+              : requireNonNull(cluster.nodes.get(transfer.getSource().getSourceId()));
       handshakeMs = (windowBytesBySource.containsKey(source) ? 1 : 3) * source.roundTripMs;
     }
 
@@ -467,7 +470,8 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
   long pollAgent() {
     if (isDescriptorRequested) {
       isDescriptorRequested = false;
-      agent.applyDescriptor(cluster.directory, List.copyOf(cluster.servers));
+      agent.applyDescriptor(
+          cluster.directory, List.copyOf(cluster.servers), cluster.origins.size());
     }
     return agent.poll(cluster.nowMs);
   }
@@ -493,7 +497,8 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
             cluster.random,
             cluster.nowMs);
     newAgent.setStartDirect(cluster.isStartDirect);
-    newAgent.applyDescriptor(cluster.directory, List.copyOf(cluster.servers));
+    newAgent.applyDescriptor(
+        cluster.directory, List.copyOf(cluster.servers), cluster.origins.size());
     return newAgent;
   }
 

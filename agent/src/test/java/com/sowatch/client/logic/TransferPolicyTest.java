@@ -18,7 +18,7 @@ class TransferPolicyTest {
   private static final int INITIAL_WINDOW_BYTES = 14_480;
 
   private static final Source LISTED_SERVER =
-      new Source() {
+      new Source.Listed() {
         @Override
         public long getSourceId() {
           return 1;
@@ -184,7 +184,7 @@ class TransferPolicyTest {
   }
 
   private Attempt beginAttempt(PieceJob job, long nowMs) {
-    var server = new DirectServers.DirectSource(new ServerAddress(1, Endpoint.fromIpv4(1, 1)));
+    var server = new DirectSource.Server(new ServerAddress(1, Endpoint.fromIpv4(1, 1)));
     return beginAttempt(job, job.createTransfer(server, 0), nowMs);
   }
 

@@ -7,11 +7,15 @@ import com.sowatch.cli.ContentOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.server.content.TitleFileSource;
+import com.sowatch.server.media.OriginPackage;
 import com.sowatch.server.media.TitleSource;
+import com.sowatch.server.publishing.OriginPublisher;
 import com.sowatch.server.publishing.PublishRequest;
 import com.sowatch.server.publishing.Publisher;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,17 +37,19 @@ import picocli.CommandLine.Spec;
 /** The command around {@link Publisher}. */
 @Command(
     name = "publish",
-    description = "Copy titles into a content directory, hash their pieces and register them.")
+    description =
+        "Hash and register titles. A PATH is copied to a content directory; a URL stays on its"
+            + " server.")
 public final class PublishCommand implements Callable<Integer> {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
 
   @Parameters(
-      paramLabel = "PATH",
+      paramLabel = "PATH|URL",
       arity = "0..*",
       description =
           "A video file, a directory of HLS or DASH output, its master playlist or MPD, or a"
-              + " server's ID.title file.")
-  List<Path> paths = new ArrayList<>();
+              + " server's ID.title file. Or the http(s) URL of one file, master playlist or MPD.")
+  List<String> sources = new ArrayList<>();
 
   @Option(
       names = "--each",
@@ -66,6 +72,7 @@ public final class PublishCommand implements Callable<Integer> {
   @Nullable String name;
 
   @Mixin ContentOptions content = new ContentOptions();
+  @Mixin final OriginOptions origin = new OriginOptions();
 
   @Option(
       names = "--bitrate",
@@ -98,15 +105,22 @@ public final class PublishCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Path contentDirectory = content.requireDirectory();
+
     if (keepHours != null && !replaces) {
       throw new IllegalArgumentException("--keep-hours applies only with --replace");
     }
     int hourCount = Objects.requireNonNullElse(keepHours, 24);
     Arguments.checkRange("--keep-hours", hourCount, 0, 366 * 24);
+    Duration retention = replaces ? Duration.ofHours(hourCount) : null;
+    if (sources.stream().anyMatch(OriginOptions::isUrl)) {
+      publishUrl(retention);
+      return 0;
+    }
+    origin.checkUnused();
+    Path contentDirectory = content.requireDirectory();
     List<PublishRequest> requests = createRequests();
     try (AdminClient client = admin.createClient()) {
-      new Publisher(client, contentDirectory, replaces ? Duration.ofHours(hourCount) : null)
+      new Publisher(client, contentDirectory, retention)
           .publishTitles(requests, result -> recordResult(result, requests.size()));
     } finally {
       if (!results.isEmpty() && results.size() < requests.size()) {
@@ -119,7 +133,7 @@ public final class PublishCommand implements Callable<Integer> {
                 requests.size());
       }
     }
-    if (paths.size() == 1 && parentDirectories.isEmpty()) {
+    if (sources.size() == 1 && parentDirectories.isEmpty()) {
       printEntry(results.getFirst().entry());
     } else {
       output.printResult(
@@ -134,8 +148,48 @@ public final class PublishCommand implements Callable<Integer> {
     return 0;
   }
 
+  private void publishUrl(@Nullable Duration retention) throws IOException {
+    if (sources.size() > 1 || !parentDirectories.isEmpty()) {
+      throw new IllegalArgumentException(
+          "publish a URL alone; pass further origins of one title with --mirror");
+    }
+    TitleOrigins origins = origin.parseOrigins(sources.getFirst());
+    URI url = origins.urls().getFirst();
+    String fileName = OriginPackage.findFileName(url);
+    try (AdminClient client = admin.createClient();
+        OriginPublisher publisher = origin.createPublisher(client, origins)) {
+      var request =
+          new PublishRequest(
+              Path.of(fileName),
+              Objects.requireNonNullElse(name, fileName),
+              parsePieceBytes(),
+              computeBitsPerSecond(OriginPackage.isPackage(url), publisher::readByteCount));
+      Publisher.Result result =
+          publisher.publishTitle(
+              request, origin.removePrivateQueries(origins), retention, this::printHashedBytes);
+      recordResult(result, 1);
+      printEntry(result.entry());
+    }
+  }
+
+  private synchronized void printHashedBytes(long hashedBytes, long totalBytes) {
+    if (System.nanoTime() - progressNs >= PROGRESS_INTERVAL.toNanos()) {
+      progressNs = System.nanoTime();
+      spec.commandLine()
+          .getErr()
+          .printf(Locale.ROOT, "%,d of %,d MB%n", hashedBytes / 1_000_000, totalBytes / 1_000_000)
+          .flush();
+    }
+  }
+
+  private OptionalInt parsePieceBytes() {
+    OptionalInt length = pieceBytes == null ? OptionalInt.empty() : OptionalInt.of(pieceBytes);
+    Arguments.checkRange("--piece-bytes", length.orElse(1), 1, Title.MAX_PIECE_BYTES);
+    return length;
+  }
+
   private List<PublishRequest> createRequests() throws IOException {
-    List<Path> allPaths = new ArrayList<>(paths);
+    List<Path> allPaths = new ArrayList<>(sources.stream().map(Path::of).toList());
     for (Path directory : parentDirectories) {
       allPaths.addAll(TitleSource.listEntries(directory));
     }
@@ -146,8 +200,7 @@ public final class PublishCommand implements Callable<Integer> {
     if (allPaths.size() > 1 && (name != null || durationSeconds != null)) {
       throw new IllegalArgumentException("--name and --duration apply to a single title");
     }
-    OptionalInt length = pieceBytes == null ? OptionalInt.empty() : OptionalInt.of(pieceBytes);
-    Arguments.checkRange("--piece-bytes", length.orElse(1), 1, Title.MAX_PIECE_BYTES);
+    OptionalInt length = parsePieceBytes();
     List<PublishRequest> requests = new ArrayList<>();
     for (Path path : allPaths) {
       if (name == null && Files.isReadable(path) && TitleFileSource.isTitleFile(path)) {
@@ -156,7 +209,10 @@ public final class PublishCommand implements Callable<Integer> {
       }
       requests.add(
           new PublishRequest(
-              path, name == null ? getName(path) : name, length, computeBitsPerSecond(path)));
+              path,
+              name == null ? getName(path) : name,
+              length,
+              computeBitsPerSecond(TitleSource.isPackage(path), () -> Files.size(path))));
     }
     return requests;
   }
@@ -204,20 +260,21 @@ public final class PublishCommand implements Callable<Integer> {
             title.computeBitsPerSecond() / 1e6));
   }
 
-  private OptionalDouble computeBitsPerSecond(Path path) throws IOException {
+  private OptionalDouble computeBitsPerSecond(boolean isPackage, SizeReader file)
+      throws IOException {
     if (megabitsPerSecond != null && durationSeconds != null) {
       throw new IllegalArgumentException("pass --bitrate or --duration, not both");
     }
     if (megabitsPerSecond == null && durationSeconds == null) {
       return OptionalDouble.empty();
     }
-    if (TitleSource.isPackage(path)) {
+    if (isPackage) {
       throw new IllegalArgumentException(
           "--bitrate and --duration apply to a single file; playlists give their own durations");
     }
     double bitsPerSecond =
         durationSeconds != null
-            ? Files.size(path) * 8.0 / durationSeconds
+            ? file.readByteCount() * 8.0 / durationSeconds
             : Objects.requireNonNull(megabitsPerSecond) * 1e6;
     if (!(bitsPerSecond >= 10_000 && bitsPerSecond <= 1e9)) {
       throw new IllegalArgumentException(
@@ -226,5 +283,9 @@ public final class PublishCommand implements Callable<Integer> {
                   durationSeconds != null ? "--duration" : "--bitrate", bitsPerSecond / 1e6));
     }
     return OptionalDouble.of(bitsPerSecond);
+  }
+
+  private interface SizeReader {
+    long readByteCount() throws IOException;
   }
 }

@@ -47,6 +47,12 @@ public final class WatchCommand implements Callable<Integer> {
   @Mixin final TrustOptions trust = new TrustOptions();
 
   @Option(
+      names = "--origin-trust-file",
+      paramLabel = "FILE",
+      description = "PEM certificates to trust for the title's origins. Default: the JDK's.")
+  @Nullable Path originTrustFile;
+
+  @Option(
       names = "--state-directory",
       paramLabel = "DIRECTORY",
       description =
@@ -110,6 +116,9 @@ public final class WatchCommand implements Callable<Integer> {
             .setUploadPort(uploadPort)
             .setSlotCount(slotCount)
             .setCacheBytes(cacheMegabytes * 1_000_000L);
+    if (originTrustFile != null) {
+      builder.setOriginSslContext(ClientTls.createContext(originTrustFile));
+    }
     if (localAddress != null) {
       builder.setLocalAddress(localAddress);
     }

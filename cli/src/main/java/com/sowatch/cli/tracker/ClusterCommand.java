@@ -56,7 +56,7 @@ public final class ClusterCommand {
           @Nullable Path keptDirectory)
       throws IOException, InterruptedException {
     if (serverCount != null) {
-      Arguments.checkRange("--server-count", serverCount, 1, MAX_SERVER_COUNT);
+      Arguments.checkRange("--server-count", serverCount, 0, MAX_SERVER_COUNT);
     }
     Path directory =
         keptDirectory != null
@@ -93,7 +93,10 @@ public final class ClusterCommand {
           Collections.nCopies(
               serverCount != null ? serverCount : findServerCount(directory),
               InetAddress.getLoopbackAddress());
-      printInstructions(cluster, LocalDelivery.start(cluster, addresses, SERVER_SLOT_COUNT));
+      printInstructions(
+          cluster,
+          LocalDelivery.start(cluster, addresses, SERVER_SLOT_COUNT),
+          !addresses.isEmpty());
       Shutdown.runUntilSignal(() -> {
         cluster.close();
         if (keptDirectory == null) {
@@ -117,10 +120,11 @@ public final class ClusterCommand {
     return IntStream.rangeClosed(1, MAX_SERVER_COUNT)
         .filter(id -> Files.exists(directory.resolve("server-" + id + ".yaml")))
         .max()
-        .orElse(2);
+        .orElse(Files.exists(directory.resolve("account.keys")) ? 0 : 2);
   }
 
-  private void printInstructions(LocalCluster cluster, LocalDelivery delivery) throws IOException {
+  private void printInstructions(LocalCluster cluster, LocalDelivery delivery, boolean hasServers)
+      throws IOException {
     List<URI> urls = cluster.getAdminSettings().urls();
     Path environmentFile = cluster.getDirectory().resolve("environment");
     Files.write(
@@ -140,13 +144,14 @@ public final class ClusterCommand {
 
               source %s
               sowatch status
-              sowatch publish movie.mp4 --name movie
+              sowatch publish %s --name movie
               sowatch watch movie
 
             Status page: %s (it asks for the content of %s)
             Press Ctrl-C to stop every process.
             """,
             quoteForShell(environmentFile),
+            !hasServers ? "https://cdn.example.com/movie/master.m3u8" : "movie.mp4",
             urls.getFirst().resolve("/"),
             cluster.getCredentialFile());
   }

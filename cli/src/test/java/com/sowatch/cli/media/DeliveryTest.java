@@ -346,7 +346,9 @@ class DeliveryTest {
             List.of(),
             AccountConfig.ForwardedHeader.X_FORWARDED_FOR,
             true,
-            false);
+            false,
+            List.of(),
+            null);
     try (AccountService service = AccountService.start(config);
         HttpClient https =
             HttpClient.newBuilder()

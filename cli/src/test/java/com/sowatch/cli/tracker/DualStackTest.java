@@ -175,7 +175,9 @@ class DualStackTest {
             0,
             ports.getAddress(1),
             null,
-            List.of()));
+            List.of(),
+            List.of(),
+            null));
   }
 
   private AccountService startAccountService(SingleTracker tracker, KeyRing keyRing)

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.admin.MetadataFile;
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.Cadence;
@@ -28,6 +29,7 @@ import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.io.Json;
 import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.source.runtime.CloseStack;
@@ -115,6 +117,7 @@ class OpenApiTest {
     callMapRoutes();
     callExchangeRoute();
     callTitleRoutes();
+    callOriginRoutes();
     callPolicyRoutes();
     callClusterRoutes();
 
@@ -293,6 +296,28 @@ class OpenApiTest {
         "GET /v1/titles/unknown",
         new byte[0],
         404);
+  }
+
+  private void callOriginRoutes() throws Exception {
+    Manifest manifest = Manifest.fromHashes(10, 10, new byte[Manifest.HASH_BYTES]);
+    byte[] compressed = new byte[manifest.compressEncoding().remaining()];
+    manifest.compressEncoding().get(compressed);
+    String path = MetadataFile.forManifest(manifest.getDigest()).getPath();
+    checker.sendRequest(
+        single.settings.urls().getFirst().toString(),
+        readCredential(),
+        "PUT " + path,
+        compressed,
+        200);
+    callRoute(
+        "POST /v1/catalogue/registrations",
+        ("{'titles':[{'name':'remote','manifest_digest':'%s','byte_count':10,'piece_bytes':10,'piece_duration_ms':100}],"
+             + "'origins':{'remote':{'urls':['http://localhost/film'],'allowed_hosts':[]}}}")
+            .formatted(manifest.getDigest()));
+    callRoutes("GET " + path, "GET /v1/titles/remote/location?address=127.0.0.1");
+    callRoute(
+        "POST /v1/origin-faults",
+        "{'reporter_id':'a','faults':[{'message':'it has changed','has_other_source':true}]}");
   }
 
   private void callPolicyRoutes() throws Exception {

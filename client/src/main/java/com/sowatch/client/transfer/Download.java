@@ -47,6 +47,15 @@ public final class Download {
   private boolean isEnded;
   @Nullable Channel channel;
 
+  /** Takes the place of {@link #channel} for a host outside the piece protocol. */
+  @Nullable HttpFetch fetch;
+
+  /** The bytes that {@link #fetch} has received and will deliver together. */
+  int bufferedBytes;
+
+  /** What such a host did wrong, in words. */
+  @Nullable String error;
+
   /** The first byte of a request with a last one, or -1. */
   long rangeOffset = -1;
 
@@ -106,7 +115,7 @@ public final class Download {
   /** Also counts an incomplete TLS record, which takes a second at 128 kbit/s. */
   public int getProgressBytes() {
     int maxPendingBytes = Numbers.clamp(getRemainingBytes() - 1L, 0, MAX_TLS_RECORD_BYTES);
-    return receivedBytes + Numbers.clamp(pendingBytes, 0, maxPendingBytes);
+    return Math.max(bufferedBytes, receivedBytes + Numbers.clamp(pendingBytes, 0, maxPendingBytes));
   }
 
   /** Returns an array of the resource's length that has the received bytes at their own offsets. */
@@ -134,7 +143,7 @@ public final class Download {
   }
 
   public boolean isConnected() {
-    return channel != null && channel.isActive();
+    return fetch != null ? fetch.isConnected() : channel != null && channel.isActive();
   }
 
   public int getRoundTripMs() {
@@ -160,6 +169,9 @@ public final class Download {
       if (channel != null) {
         var unused = channel.close();
       }
+      if (fetch != null) {
+        fetch.cancel();
+      }
     }
   }
 
@@ -180,6 +192,10 @@ public final class Download {
     }
     resourceLength = offset + (int) contentLength;
     return true;
+  }
+
+  int getMaxLength() {
+    return maxResourceLength;
   }
 
   boolean isEnded() {

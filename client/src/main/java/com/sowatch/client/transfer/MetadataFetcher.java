@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,16 +21,17 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gets a manifest or a part of a tree from the descriptor's servers. It asks one more server at
- * every failure, at a rising rate while all are silent, and at a falling rate while bytes arrive,
- * in case another is faster. Downloads share the downlink, so those that cannot finish first are
- * cancelled. A descriptor may lack a live server, so it is renewed while none of its servers
- * delivers.
+ * Gets a manifest or a part of a tree from the descriptor's servers, of which the metadata URL of a
+ * title with origins is the last. It asks one more server at every failure, at a rising rate while
+ * all are silent, and at a falling rate while bytes arrive, in case another is faster. Downloads
+ * share the downlink, so those that cannot finish first are cancelled. A descriptor may lack a live
+ * server, so it is renewed while none of its servers delivers.
  */
 public final class MetadataFetcher<T> {
   /** Remembers the server that delivered last, so that later fetches do not wait for a dead one. */
@@ -200,7 +202,10 @@ public final class MetadataFetcher<T> {
   private void refreshServers(boolean isReceiving, long nowMs) {
     descriptor = descriptorSupplier.get();
     if (unaskedServers.isEmpty()) {
-      descriptor.servers().stream()
+      Stream.concat(
+              descriptor.servers().stream(),
+              Stream.ofNullable(descriptor.origins())
+                  .map(ignored -> OriginConnections.METADATA_SERVICE))
           .sorted(Comparator.comparing(server -> !server.equals(preference.server)))
           .filter(knownServers::add)
           .forEach(unaskedServers::add);
@@ -274,7 +279,9 @@ public final class MetadataFetcher<T> {
     long nowMs = readClockMs();
     if (!attempt.isUnansweredRetry()) {
       lastFailureMs = nowMs;
-      failures.add(attempt.server.endpoint() + " " + cause);
+      failures.add(
+          Objects.requireNonNullElse(
+              attempt.download.error, attempt.server.endpoint() + " " + cause));
     }
     if (failure != null
         && (attempt.download.getProgressBytes() == 0 || disconnectedServers.add(attempt.server))) {

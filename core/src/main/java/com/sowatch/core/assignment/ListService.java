@@ -30,6 +30,9 @@ public final class ListService {
       @Nullable SourceList list, List<RangeExtension> extensions, @Nullable Refusal refusal) {
     public static final Answer NONE = new Answer(null, List.of(), null);
 
+    /** It outlasts two intervals of a polling viewer. */
+    public static final Answer USE_ORIGIN = refuse(RefusalReason.USE_ORIGIN, 10_000);
+
     static Answer refuse(RefusalReason reason, int retryAfterMs) {
       return new Answer(null, List.of(), new Refusal(reason, retryAfterMs));
     }

@@ -5,6 +5,7 @@ import static com.sowatch.core.flat.Rows.NEVER;
 import com.sowatch.core.Sender;
 import com.sowatch.core.assignment.HeartbeatScheduler;
 import com.sowatch.core.assignment.ListService;
+import com.sowatch.core.flat.Rows;
 import com.sowatch.core.index.Indexes;
 import com.sowatch.core.index.Locator;
 import com.sowatch.core.index.ServerIndex;
@@ -19,6 +20,7 @@ import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.state.MemberTables;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.CacheAdvice;
+import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
@@ -26,6 +28,7 @@ import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.Mapping;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Route;
@@ -198,7 +201,17 @@ final class ExchangeProcessor {
     if (answer.refusal() == null) {
       services.caches.planWake(viewer, demand, nowMs);
     }
-    return answer;
+    if (!exchange.hasCapability(Capabilities.ORIGIN) || exchange.isCopier()) {
+      return answer;
+    }
+    if (answer.refusal() != null && answer.refusal().reason() == RefusalReason.NO_SOURCE) {
+      services.caches.planWake(viewer, demand, nowMs);
+      return ListService.Answer.USE_ORIGIN;
+    }
+    // Each heartbeat that finds no source renews the advice, so the viewer sends nothing else.
+    return answer.equals(ListService.Answer.NONE) && tables.leases.getFirst(viewer) == Rows.NONE
+        ? ListService.Answer.USE_ORIGIN
+        : answer;
   }
 
   private int takeDemandWeight(int source, long nowMs) {

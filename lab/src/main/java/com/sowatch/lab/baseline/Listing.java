@@ -12,7 +12,7 @@ import com.sowatch.protocol.Reachability;
  * @param pieces what a peer last announced of one title; unused for a server
  */
 public record Listing(long sourceId, Endpoint endpoint, Reachability reachability, RangeSet pieces)
-    implements Source {
+    implements Source.Listed {
   @Override
   public long getSourceId() {
     return sourceId;

@@ -3,6 +3,7 @@ package com.sowatch.protocol.content;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.OriginFiles;
 import com.sowatch.protocol.Track;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -59,6 +60,24 @@ public record FileIndex(List<Track> tracks, List<Entry> files) {
       Arguments.checkRange("firstPiece", track.firstPiece(), nextPiece, nextPiece);
       nextPiece = track.endPiece();
     }
+  }
+
+  /** Returns the layout of a title that ends with its last file. */
+  public Manifest.Layout computeLayout(int pieceBytes) {
+    long byteCount =
+        files.stream().mapToLong(file -> file.tailOffset + file.tailLength).max().orElse(0);
+    return new Manifest.Layout(byteCount, pieceBytes, getEncodedLength());
+  }
+
+  /** Returns where an origin has the title's bytes. */
+  public OriginFiles listOriginFiles() {
+    return new OriginFiles(
+        files.stream()
+            .filter(file -> file.tailLength > 0)
+            .map(file ->
+                new OriginFiles.Extent(
+                    file.path, file.head.remaining(), file.tailOffset, file.tailLength, List.of()))
+            .toList());
   }
 
   public int getEncodedLength() {

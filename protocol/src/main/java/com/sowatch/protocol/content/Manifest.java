@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.OriginFiles;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Track;
 import java.io.ByteArrayInputStream;
@@ -181,6 +182,12 @@ public final class Manifest {
   /** Decodes the file index; returns null for a single file. */
   public @Nullable FileIndex findFileIndex() {
     return layout.indexBytes == 0 ? null : FileIndex.decode(getIndexEncoding());
+  }
+
+  /** Returns where an origin has the title's bytes. */
+  public OriginFiles listOriginFiles() {
+    FileIndex index = findFileIndex();
+    return index == null ? OriginFiles.forSingleFile(layout.byteCount) : index.listOriginFiles();
   }
 
   /** Decodes the tracks, which partition the pieces. A single file has none. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     uses servers, and asks for a new descriptor after this time
  * @param stateVersion unless 0, the version of a catalogue record in which the title is available
  * @param tree the root of trust for parts of pieces; null if the title has no block hashes
+ * @param origins null if only servers hold the title
  */
 public record TitleDescriptor(
     String name,
@@ -34,7 +35,8 @@ public record TitleDescriptor(
     String accessPass,
     @OptionalField(omitsDefault = true) int joinDelayMs,
     @OptionalField(omitsDefault = true) long stateVersion,
-    @OptionalField(omitsDefault = true) @Nullable TreeRoot tree) {
+    @OptionalField(omitsDefault = true) @Nullable TreeRoot tree,
+    @OptionalField(omitsDefault = true) @Nullable OriginAccess origins) {
   private static final Pattern PASS_PATTERN = Pattern.compile("[A-Za-z0-9_-]{1,256}");
 
   public TitleDescriptor {
@@ -46,6 +48,32 @@ public record TitleDescriptor(
     if (!PASS_PATTERN.matcher(accessPass).matches()) {
       throw new IllegalArgumentException("accessPass is not 1 to 256 base64url characters");
     }
+  }
+
+  /** Creates a descriptor of a title without origins. */
+  public TitleDescriptor(
+      String name,
+      Title title,
+      String manifestDigest,
+      TrackerDirectory trackers,
+      List<URI> exchangeUrls,
+      List<ServerAddress> servers,
+      String accessPass,
+      int joinDelayMs,
+      long stateVersion,
+      @Nullable TreeRoot tree) {
+    this(
+        name,
+        title,
+        manifestDigest,
+        trackers,
+        exchangeUrls,
+        servers,
+        accessPass,
+        joinDelayMs,
+        stateVersion,
+        tree,
+        null);
   }
 
   /** Creates a descriptor of a title without block hashes. */
@@ -110,7 +138,7 @@ public record TitleDescriptor(
   /** Throws {@link IllegalArgumentException} if {@code json} is malformed. */
   public static TitleDescriptor fromJson(byte[] json) {
     return DocumentCodec.decodeDocument(
-        json, TitleDescriptor.class, "join_delay_ms", "state_version", "tree");
+        json, TitleDescriptor.class, "join_delay_ms", "state_version", "tree", "origins");
   }
 
   public byte[] toJson() {
@@ -134,7 +162,30 @@ public record TitleDescriptor(
         accessPass,
         joinDelayMs,
         stateVersion,
-        tree);
+        tree,
+        origins);
+  }
+
+  /** Resolves a relative metadata URL against the account service's, which ends with a slash. */
+  public TitleDescriptor resolveUrls(URI serviceUrl) {
+    return origins == null
+        ? this
+        : new TitleDescriptor(
+            name,
+            title,
+            manifestDigest,
+            trackers,
+            exchangeUrls,
+            servers,
+            accessPass,
+            joinDelayMs,
+            stateVersion,
+            tree,
+            new OriginAccess(
+                origins.urls(),
+                origins.allowedHosts(),
+                origins.signatureTag(),
+                serviceUrl.resolve(origins.metadataUrl())));
   }
 
   /** Returns whether {@code manifest} is this title's. */

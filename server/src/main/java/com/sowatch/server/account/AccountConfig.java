@@ -6,6 +6,7 @@ import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.wire.ExchangeJson;
+import com.sowatch.server.origin.OriginSigning;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param includesDescriptors lets a request for a credential get a descriptor too, which saves a
  *     join one round trip; see journal/join-cost.md. It is off by default, since a proxy may
  *     authorize titles by the path of descriptors; set it unless one does
+ * @param originSigning for origins that need signed URLs
+ * @param originTrustFile PEM certificates for the checks of origins, instead of the JDK's
  */
 public record AccountConfig(
     @Default("127.0.0.1:7420") Endpoint listenAddress,
@@ -44,7 +47,9 @@ public record AccountConfig(
     @Default("[]") List<String> trustedProxies,
     @Default("x_forwarded_for") ForwardedHeader forwardedHeader,
     @Default("false") boolean grantsCopies,
-    @Default("false") boolean includesDescriptors) {
+    @Default("false") boolean includesDescriptors,
+    @Default("[]") List<OriginSigning> originSigning,
+    @Nullable Path originTrustFile) {
   public static final String ROLE = "account";
 
   /** Only one is read, because a proxy passes on whatever a client put in the other. */

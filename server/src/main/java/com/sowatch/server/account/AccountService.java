@@ -71,6 +71,7 @@ public final class AccountService implements AutoCloseable {
   private final CatalogueFollower catalogue;
   private final LocationCache locations;
   private final WithdrawalProbe withdrawalProbe;
+  private final OriginRoutes origins;
   private final JoinRateCache joinRates;
   private final JoinLimiter joinLimiter = new JoinLimiter(1);
   private final TrustedProxies proxies;
@@ -103,6 +104,15 @@ public final class AccountService implements AutoCloseable {
         resources.push(
             new LocationCache(
                 admin, catalogue, MonotonicClock::readMs, resolveStateFile("locations")));
+    origins =
+        resources.push(
+            new OriginRoutes(
+                config,
+                findFollowerId(),
+                admin,
+                catalogue,
+                locations,
+                () -> keys.readValue().getAccessKeys()));
     withdrawalProbe =
         resources.push(new WithdrawalProbe(this::issueOwnPass, MonotonicClock::readMs));
     http =
@@ -120,6 +130,7 @@ public final class AccountService implements AutoCloseable {
         "/v1/descriptor",
         Access.PUBLIC,
         metrics.measureHandler("descriptor", this::sendDescriptor));
+    origins.addRoutes(http, metrics);
     FollowerHealth.addRoute(http, catalogue);
     if (config.healthAddress() != null) {
       HttpService health =
@@ -278,7 +289,8 @@ public final class AccountService implements AutoCloseable {
                 ThreadLocalRandom.current(),
                 MonotonicClock.readMs()),
             findStateVersion(location),
-            location.tree());
+            location.tree(),
+            origins.grantAccess(location, expiryEpochSecond));
     return descriptor.selectFamily(parseFamily(call, address));
   }
 

@@ -1,6 +1,7 @@
 package com.sowatch.server.account;
 
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.protocol.content.TreeRoot;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ record CachedTitle(
     TitleServers servers,
     long version,
     @Nullable TreeRoot tree,
+    @Nullable TitleOrigins origins,
     AtomicLong nextQueryMs) {
   /**
    * The mean interval between queries for one title. A query runs on the serving thread of the

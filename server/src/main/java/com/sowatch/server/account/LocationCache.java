@@ -274,7 +274,7 @@ final class LocationCache implements AutoCloseable {
           executor.submit(() -> fetchAndRelease(title, viewerAddress, refreshPermits));
       try {
         TitleLocation location = fresh.get(FRESH_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-        if (!location.servers().isEmpty()) {
+        if (location.hasSource()) {
           return location;
         }
       } catch (ExecutionException | TimeoutException e) {
@@ -327,7 +327,7 @@ final class LocationCache implements AutoCloseable {
             || catalogue.getEffectiveRecords().findRecord(servedId) == null);
   }
 
-  private @Nullable TitleLocation findCachedLocation(TitleSelector title) {
+  @Nullable TitleLocation findCachedLocation(TitleSelector title) {
     CachedTitle cached = findCachedTitle(title);
     return cached == null ? null : createLocation(cached);
   }
@@ -343,7 +343,8 @@ final class LocationCache implements AutoCloseable {
         cached.servers().listServers(this::findLatestAddress, timeMs),
         cached.version(),
         servedIds.get(cached.entry()),
-        cached.tree());
+        cached.tree(),
+        cached.origins());
   }
 
   private ServerAddress findLatestAddress(ServerAddress server) {
@@ -358,18 +359,18 @@ final class LocationCache implements AutoCloseable {
         lookupWaiters.addWaiter(title.name(), "too many requests are waiting for the trackers")) {
       location = awaitLookup(title, viewerAddress);
     }
-    if (!location.servers().isEmpty()) {
+    if (location.hasSource()) {
       return location;
     }
     try (var _ = serverWaiters.addWaiter(title.name(), NO_SERVER_MESSAGE)) {
-      while (location.servers().isEmpty()) {
+      while (!location.hasSource()) {
         if (clockMs.getAsLong() >= deadlineMs) {
           throw new HttpError(503, NO_SERVER_MESSAGE);
         }
         Thread.sleep(POLL_INTERVAL_MS);
         location = Objects.requireNonNullElse(findCachedLocation(title), location);
         // Repeated queries leave half of the permits to titles that have not been asked for yet.
-        if (location.servers().isEmpty()
+        if (!location.hasSource()
             && lookupPermits.availablePermits() > MAX_CONCURRENT_QUERY_COUNT / 2) {
           location = awaitLookup(title, viewerAddress);
         }
@@ -403,7 +404,7 @@ final class LocationCache implements AutoCloseable {
         throw new HttpError(503, OUTAGE_MESSAGE);
       }
       TitleLocation location = fetchAndRelease(title, viewerAddress, lookupPermits);
-      if (location.servers().isEmpty()) {
+      if (!location.hasSource()) {
         result.complete(location);
         Thread.sleep(POLL_INTERVAL_MS);
       }
@@ -495,6 +496,7 @@ final class LocationCache implements AutoCloseable {
             former.servers(),
             location.version(),
             location.tree(),
+            null,
             new AtomicLong());
   }
 
@@ -516,7 +518,7 @@ final class LocationCache implements AutoCloseable {
     int titleId = location.entry().title().id();
     CachedTitle previous = titlesById.get(titleId);
     recordServedId(location, titlesById);
-    if (servers.isEmpty()) {
+    if (!location.hasSource()) {
       if (titlesById.compute(titleId, (_, old) -> selectFallback(old, location)) != null
           && previous == null) {
         isChanged.set(true);
@@ -533,10 +535,12 @@ final class LocationCache implements AutoCloseable {
                       : old.servers().mergeAnswer(servers, clockMs.getAsLong()),
                   location.version(),
                   location.tree(),
+                  location.origins(),
                   old == null ? new AtomicLong() : old.nextQueryMs()));
     }
     if (hasNewAddress
         || (previous != null && !Objects.equals(previous.tree(), location.tree()))
+        || !Objects.equals(previous == null ? null : previous.origins(), location.origins())
         || !location.directory().equals(previousDirectory)
         || !new HashSet<>(previous == null ? List.of() : previous.servers().named())
             .containsAll(servers)) {

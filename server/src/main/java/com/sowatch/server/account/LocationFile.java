@@ -5,6 +5,7 @@ import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.server.catalogue.StoredCopy;
@@ -30,7 +31,8 @@ final class LocationFile {
       long version,
       List<Integer> serverIndexes,
       @Nullable Integer servedId,
-      @Nullable TreeRoot tree) {}
+      @Nullable TreeRoot tree,
+      @Nullable TitleOrigins origins) {}
 
   private final StoredCopy<Content> copy;
 
@@ -57,7 +59,8 @@ final class LocationFile {
                 servers,
                 title.version(),
                 title.servedId(),
-                title.tree()));
+                title.tree(),
+                title.origins()));
       }
     }
     return locations;
@@ -87,6 +90,7 @@ final class LocationFile {
             .map(server -> indexes.computeIfAbsent(server, _ -> indexes.size()))
             .toList(),
         location.servedId(),
-        location.tree());
+        location.tree(),
+        location.origins());
   }
 }

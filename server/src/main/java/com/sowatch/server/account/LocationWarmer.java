@@ -118,7 +118,7 @@ final class LocationWarmer {
             ROUND_INTERVAL_MS,
             MAX_RETRY_INTERVAL_MS);
     try {
-      if (!cache.fetchLocation(title, InetAddress.getLoopbackAddress()).servers().isEmpty()) {
+      if (cache.fetchLocation(title, InetAddress.getLoopbackAddress()).hasSource()) {
         retryIntervalMs = ROUND_INTERVAL_MS;
       }
       return true;

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -128,6 +129,11 @@ public final class StoredCopy<T> {
   public synchronized boolean writeContent(T content) {
     Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
     try {
+      Files.deleteIfExists(temporaryPath);
+      // The URL of an origin may have a secret.
+      Files.createFile(
+          temporaryPath,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       try (OutputStream output =
           new GZIPOutputStream(Files.newOutputStream(temporaryPath), 1 << 16)) {
         Json.MAPPER.writeValue(output, new Document<>(format, content));

@@ -8,6 +8,7 @@ import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.server.content.ContentDirectory.FileVersion;
 import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.net.LogThrottle;
@@ -41,8 +42,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a server's content directory in line with the catalogue: it deletes the files of deleted
- * titles, and copies the selected titles that it lacks from other servers. While the catalogue has
- * diverged, it only adds files, and an imported deletion only renames one.
+ * titles, and copies the selected titles that it lacks from other servers or from origins. While
+ * the catalogue has diverged, it only adds files, and an imported deletion only renames one.
  */
 public final class TitleSynchronizer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TitleSynchronizer.class);
@@ -75,7 +76,8 @@ public final class TitleSynchronizer implements AutoCloseable {
       InetAddress address,
       Supplier<AccessKeys> accessKeys,
       IntFunction<@Nullable FileVersion> fileVersions,
-      IntPredicate isScanned) {}
+      IntPredicate isScanned,
+      OriginDownload.Settings origins) {}
 
   /** A completed deletion. It is repeated for a file that appears or changes. */
   private record Deletion(CatalogueEntry entry, @Nullable FileVersion file, boolean keepsFile) {}
@@ -288,6 +290,15 @@ public final class TitleSynchronizer implements AutoCloseable {
         location.servers().stream()
             .filter(server -> server.serverId() != settings.serverId)
             .toList();
+    TitleOrigins origins = location.origins();
+    // An origin's bytes cost more. After a failure, attempts choose between the two at random.
+    if (origins != null
+        && (servers.isEmpty() || (backoff != null && ThreadLocalRandom.current().nextBoolean()))) {
+      try (var download = new OriginDownload(admin, entry, origins, settings.origins)) {
+        copier.copyTitle(titleId, download.getManifest(), damagedStamp, download::fetchPiece);
+      }
+      return;
+    }
     Duration timeout =
         Duration.ofMillis(
             Math.clamp(

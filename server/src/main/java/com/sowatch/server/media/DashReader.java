@@ -34,7 +34,7 @@ final class DashReader {
 
   private DashReader() {}
 
-  static void readMpd(PackageDirectory directory, TitleBuilder builder, String path)
+  static void readMpd(PackageFiles directory, TitleBuilder builder, String path)
       throws IOException {
     if (builder.containsPath(path)) {
       return;
@@ -81,7 +81,7 @@ final class DashReader {
    * name.
    */
   private static void addDescriptorFiles(
-      PackageDirectory directory, TitleBuilder builder, String path, List<MpdElement> levels)
+      PackageFiles directory, TitleBuilder builder, String path, List<MpdElement> levels)
       throws IOException {
     for (MpdElement child : levels.getLast().listChildren()) {
       Optional<String> fontUrl = child.findFontUrl().filter(url -> !url.startsWith("data:"));

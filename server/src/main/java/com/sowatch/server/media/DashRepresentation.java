@@ -23,7 +23,7 @@ final class DashRepresentation {
   /** Packagers round durations, so a last segment that would be shorter than this may not exist. */
   private static final double ROUNDING_SECONDS = 0.5;
 
-  private final PackageDirectory directory;
+  private final PackageFiles directory;
   private final Rendition rendition;
   private final MpdElement representation;
   private final String basePath;
@@ -37,7 +37,7 @@ final class DashRepresentation {
 
   /** {@code levels} are the MPD, the period, the adaptation set and the representation. */
   DashRepresentation(
-      PackageDirectory directory,
+      PackageFiles directory,
       Rendition rendition,
       List<MpdElement> levels,
       String basePath,

@@ -63,11 +63,11 @@ final class HlsReader {
   private static final Pattern DEFINE_ATTRIBUTE_PATTERN = Pattern.compile("([A-Z]+)=\"([^\"]*)\"");
   private static final Pattern VARIABLE_PATTERN = Pattern.compile("\\{\\$([\\w-]+)}");
 
-  private final PackageDirectory directory;
+  private final PackageFiles directory;
   private final TitleBuilder builder;
   private Map<String, String> entryVariables = Map.of();
 
-  HlsReader(PackageDirectory directory, TitleBuilder builder) {
+  HlsReader(PackageFiles directory, TitleBuilder builder) {
     this.directory = directory;
     this.builder = builder;
   }

@@ -8,23 +8,29 @@ import com.google.common.collect.Multimaps;
 import com.sowatch.admin.TitleNames;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.io.Urls;
+import com.sowatch.source.storage.FileIo;
+import com.sowatch.source.storage.FileStamp;
 import java.io.IOException;
 import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 
 /**
  * The directory of a packager's output. Every reference in a playlist goes through it, so that none
  * can name a file outside. Its paths are relative and decoded, with {@code /} as the separator.
  */
-final class PackageDirectory {
+final class PackageDirectory implements PackageFiles {
   private static final Pattern ABSOLUTE_PATTERN = Pattern.compile("/|[A-Za-z][A-Za-z0-9+.-]*:");
 
   /** One letter before a colon is a Windows drive. */
@@ -39,7 +45,10 @@ final class PackageDirectory {
   /** Packagers write an empty subtitle segment for an interval without cues. */
   private static final Pattern SUBTITLE_PATTERN = Pattern.compile("(?i)\\.(web)?vtt$");
 
+  private record LocatedFile(Path path, FileStamp stamp) {}
+
   private final Path root;
+  private final Map<String, LocatedFile> filesByPath = new HashMap<>();
 
   /** For each directory in which a name was missing, its entries by the NFC form of their names. */
   private final Map<Path, ListMultimap<String, Path>> entriesByDirectory = new HashMap<>();
@@ -96,12 +105,56 @@ final class PackageDirectory {
     return "'" + shortened.replaceAll("\\p{Cc}", "?") + "'";
   }
 
-  boolean containsFile(String path) throws IOException {
+  /** Returns whether the file may be empty. */
+  static boolean isSubtitleFile(String path) {
+    return SUBTITLE_PATTERN.matcher(path).find();
+  }
+
+  /** Returns where the files of {@code index} are, which were all added. */
+  List<TitleSource.Extent> listExtents(FileIndex index) {
+    List<TitleSource.Extent> extents = new ArrayList<>();
+    for (FileIndex.Entry entry : index.files()) {
+      if (entry.tailLength() > 0) {
+        LocatedFile file = getFile(entry.path());
+        extents.add(
+            new TitleSource.Extent(
+                file.path, file.stamp, entry.head().remaining(), entry.tailOffset()));
+      }
+    }
+    return extents;
+  }
+
+  @Override
+  public void addFile(String path) throws IOException {
+    Path file = locateFile(path);
+    filesByPath.put(path, new LocatedFile(file, FileStamp.readStamp(file)));
+  }
+
+  @Override
+  public long getByteCount(String path) {
+    return getFile(path).stamp.byteCount();
+  }
+
+  @Override
+  public ByteBuffer readHead(String path, int length) throws IOException {
+    ByteBuffer head = ByteBuffer.allocate(length);
+    try (FileChannel channel = FileChannel.open(getFile(path).path, LinkOption.NOFOLLOW_LINKS)) {
+      FileIo.readFully(channel, 0, head);
+    }
+    return head;
+  }
+
+  @Override
+  public boolean containsFile(String path) throws IOException {
     return Files.exists(resolvePath(path));
   }
 
+  private LocatedFile getFile(String path) {
+    return Objects.requireNonNull(filesByPath.get(path));
+  }
+
   /** Returns the real path of a regular file that is not empty, or holds subtitles. */
-  Path locateFile(String path) throws IOException {
+  private Path locateFile(String path) throws IOException {
     Path file;
     try {
       file = resolvePath(path).toRealPath();
@@ -111,14 +164,14 @@ final class PackageDirectory {
     if (!file.startsWith(root)) {
       throw refuseReference(path, "is a symbolic link to outside the published directory");
     }
-    if (!Files.isRegularFile(file)
-        || (Files.size(file) == 0 && !SUBTITLE_PATTERN.matcher(path).find())) {
+    if (!Files.isRegularFile(file) || (Files.size(file) == 0 && !isSubtitleFile(path))) {
       throw refuseReference(path, "is not a regular file with at least one byte");
     }
     return file;
   }
 
-  byte[] readPlaylist(String path) throws IOException {
+  @Override
+  public byte[] readPlaylist(String path) throws IOException {
     Path file = locateFile(path);
     if (Files.size(file) > FileIndex.MAX_ENCODED_BYTES) {
       throw refuseReference(path, "exceeds " + FileIndex.MAX_ENCODED_BYTES + " bytes");

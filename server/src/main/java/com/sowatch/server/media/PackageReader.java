@@ -1,5 +1,6 @@
 package com.sowatch.server.media;
 
+import com.sowatch.protocol.content.FileIndex;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,18 +42,33 @@ final class PackageReader {
       List<String> entryPaths =
           isDirectory ? findEntryPaths(root, hls) : List.of(path.getFileName().toString());
       for (String entryPath : entryPaths) {
-        if (isMpd(entryPath)) {
-          DashReader.readMpd(directory, builder, entryPath);
-        } else {
-          hls.readEntryPlaylist(entryPath);
-        }
+        readEntry(directory, builder, hls, entryPath);
       }
       if (isDirectory && entryPaths.size() == 1) {
         warnOfOmittedFormat(root, entryPaths.getFirst(), builder, hls);
       }
-      return builder.buildTitle(pieceBytes);
+      FileIndex index = builder.buildIndex(pieceBytes);
+      return new TitleSource(index.computeLayout(pieceBytes), directory.listExtents(index), index);
     } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
       throw new IOException("cannot publish " + path + ": " + describeFailure(e), e);
+    }
+  }
+
+  /** Reads one playlist and what it names. */
+  static FileIndex readIndex(PackageFiles files, String entryPath, int pieceBytes)
+      throws IOException {
+    var builder = new TitleBuilder(files);
+    readEntry(files, builder, new HlsReader(files, builder), entryPath);
+    return builder.buildIndex(pieceBytes);
+  }
+
+  private static void readEntry(
+      PackageFiles files, TitleBuilder builder, HlsReader hls, String entryPath)
+      throws IOException {
+    if (isMpd(entryPath)) {
+      DashReader.readMpd(files, builder, entryPath);
+    } else {
+      hls.readEntryPlaylist(entryPath);
     }
   }
 

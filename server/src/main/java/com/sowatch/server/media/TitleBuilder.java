@@ -5,19 +5,14 @@ import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Track;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
-import com.sowatch.server.media.TitleSource.Extent;
-import com.sowatch.source.storage.FileIo;
-import com.sowatch.source.storage.FileStamp;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.LinkOption;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
 
 /**
  * Collects the files that playlists name, and lays them out as one title. A rendition's files are
@@ -33,29 +28,35 @@ final class TitleBuilder {
   /** Formats round durations differently, which must not change a published title's digest. */
   private static final double DURATION_TOLERANCE = 0.1;
 
-  private final PackageDirectory directory;
+  private final PackageFiles directory;
   private final Map<String, byte[]> playlists = new LinkedHashMap<>();
   private final Map<String, MediaFile> filesByPath = new HashMap<>();
   private final List<Rendition> renditions = new ArrayList<>();
   private int segmentCount;
 
-  private static final class MediaFile {
+  private final class MediaFile {
     final String path;
-    final Path file;
-    final FileStamp stamp;
+
     final Rendition rendition;
     final FileDuration duration = new FileDuration();
     int headLength;
 
-    MediaFile(String path, Path file, Rendition rendition) throws IOException {
+    MediaFile(String path, Rendition rendition) {
       this.path = path;
-      this.file = file;
+
       this.rendition = rendition;
-      stamp = FileStamp.readStamp(file);
     }
 
-    long getTailLength() {
-      return stamp.byteCount() - headLength;
+    /**
+     * An origin's file may have to wait for it, so it is not read for a whole segment until the
+     * end.
+     */
+    long getByteCount() throws IOException {
+      return directory.getByteCount(path);
+    }
+
+    long getTailLength() throws IOException {
+      return getByteCount() - headLength;
     }
   }
 
@@ -79,10 +80,12 @@ final class TitleBuilder {
     void addSegment(String path, long startOffset, long endOffset, double seconds)
         throws IOException {
       MediaFile file = addTimedFile(path, endOffset, seconds);
-      long end = endOffset == 0 ? file.stamp.byteCount() : endOffset;
       if (startOffset == 0 && endOffset == 0) {
         file.duration.addWholeFile(seconds);
-      } else if (startOffset < end) {
+        return;
+      }
+      long end = endOffset == 0 ? file.getByteCount() : endOffset;
+      if (startOffset < end) {
         file.duration.addByteRange(this, startOffset, end, seconds);
       }
     }
@@ -111,7 +114,7 @@ final class TitleBuilder {
     /** Adds what players need before any segment: a file up to {@code endOffset}, or 0 for all. */
     void addHead(String path, long endOffset) throws IOException {
       MediaFile file = addFile(path, endOffset);
-      long length = endOffset == 0 ? file.stamp.byteCount() : endOffset;
+      long length = endOffset == 0 ? file.getByteCount() : endOffset;
       if (length <= MAX_HEAD_BYTES) {
         file.headLength = Math.max(file.headLength, (int) length);
       }
@@ -119,7 +122,7 @@ final class TitleBuilder {
 
     /** Adds a file without a duration. A small one is kept out of the pieces. */
     void addAuxiliaryFile(String path) throws IOException {
-      if (addFile(path, 0).stamp.byteCount() <= MAX_SMALL_FILE_BYTES) {
+      if (addFile(path, 0).getByteCount() <= MAX_SMALL_FILE_BYTES) {
         addHead(path, 0);
       }
     }
@@ -128,7 +131,7 @@ final class TitleBuilder {
     void addKeyFile(String path) throws IOException {
       Arguments.checkRange(
           "the size of the key file " + PackageDirectory.quoteText(path),
-          addFile(path, 0).stamp.byteCount(),
+          addFile(path, 0).getByteCount(),
           1,
           MAX_HEAD_BYTES);
       addHead(path, 0);
@@ -137,27 +140,33 @@ final class TitleBuilder {
     private MediaFile addFile(String path, long endOffset) throws IOException {
       MediaFile file = filesByPath.get(path);
       if (file == null) {
-        file = new MediaFile(path, directory.locateFile(path), this);
+        directory.addFile(path);
+        file = new MediaFile(path, this);
         filesByPath.put(path, file);
         files.add(file);
       }
-      if (endOffset < 0 || endOffset > file.stamp.byteCount()) {
+      if (endOffset < 0 || (endOffset > 0 && endOffset > file.getByteCount())) {
         throw new IOException(
             "%s has %d bytes, but a byte range ends at %d"
-                .formatted(PackageDirectory.quoteText(path), file.stamp.byteCount(), endOffset));
+                .formatted(PackageDirectory.quoteText(path), file.getByteCount(), endOffset));
       }
       return file;
     }
 
-    private long getTailLength() {
-      return files.stream().mapToLong(MediaFile::getTailLength).sum();
+    private long getTailLength() throws IOException {
+      long length = 0;
+      for (MediaFile file : files) {
+        length += file.getTailLength();
+      }
+      return length;
     }
 
-    private int computePieceDurationMs(int pieceBytes) {
-      double fileSeconds =
-          files.stream()
-              .mapToDouble(file -> file.duration.computeSeconds(file.getTailLength()))
-              .sum();
+    private int computePieceDurationMs(int pieceBytes) throws IOException {
+      DoubleStream.Builder durations = DoubleStream.builder();
+      for (MediaFile file : files) {
+        durations.add(file.duration.computeSeconds(file.getTailLength()));
+      }
+      double fileSeconds = durations.build().sum();
       double durationSeconds =
           Math.abs(fileSeconds - statedSeconds) <= DURATION_TOLERANCE * fileSeconds
               ? statedSeconds
@@ -169,7 +178,7 @@ final class TitleBuilder {
     }
   }
 
-  TitleBuilder(PackageDirectory directory) {
+  TitleBuilder(PackageFiles directory) {
     this.directory = directory;
   }
 
@@ -196,12 +205,12 @@ final class TitleBuilder {
    * A rendition starts a new piece, and so a track, unless it fits into the rest of the current
    * one. Playback then starts with whole pieces of its own, and a short title is not padded.
    */
-  TitleSource buildTitle(int pieceBytes) throws IOException {
+  FileIndex buildIndex(int pieceBytes) throws IOException {
     List<FileIndex.Entry> entries = new ArrayList<>();
     playlists.forEach(
         (path, bytes) -> entries.add(new FileIndex.Entry(path, ByteBuffer.wrap(bytes), 0, 0)));
     List<Track> tracks = new ArrayList<>();
-    List<Extent> extents = new ArrayList<>();
+
     long offset = 0;
     long headBytes = 0;
     for (Rendition rendition : renditions) {
@@ -219,28 +228,17 @@ final class TitleBuilder {
         headBytes += file.headLength;
         Arguments.checkRange(
             "the length of the file index", headBytes, 0, FileIndex.MAX_ENCODED_BYTES);
-        entries.add(new FileIndex.Entry(file.path, readHead(file), offset, file.getTailLength()));
-        if (file.getTailLength() > 0) {
-          extents.add(new Extent(file.file, file.stamp, file.headLength, offset));
-          offset += file.getTailLength();
-        }
+        ByteBuffer head =
+            file.headLength == 0
+                ? ByteBuffer.allocate(0)
+                : directory.readHead(file.path, file.headLength);
+        entries.add(new FileIndex.Entry(file.path, head, offset, file.getTailLength()));
+        offset += file.getTailLength();
       }
     }
     if (offset == 0) {
       throw new IOException("the playlists name no media segment");
     }
-    var index = new FileIndex(tracks, entries);
-    return new TitleSource(
-        new Manifest.Layout(offset, pieceBytes, index.getEncodedLength()), extents, index);
-  }
-
-  private static ByteBuffer readHead(MediaFile file) throws IOException {
-    ByteBuffer head = ByteBuffer.allocate(file.headLength);
-    if (file.headLength > 0) {
-      try (FileChannel channel = FileChannel.open(file.file, LinkOption.NOFOLLOW_LINKS)) {
-        FileIo.readFully(channel, 0, head);
-      }
-    }
-    return head;
+    return new FileIndex(tracks, entries);
   }
 }

@@ -10,7 +10,10 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One title to publish. An empty setting keeps the value of the name's earlier title.
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record PublishRequest(
     Path path, String name, OptionalInt pieceBytes, OptionalDouble bitsPerSecond) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PublishRequest.class);
+  private static final double DEFAULT_BITS_PER_SECOND = 5e6;
+
   PublishRequest withName(String newName) {
     return new PublishRequest(path, newName, pieceBytes, bitsPerSecond);
   }
@@ -28,9 +34,12 @@ public record PublishRequest(
     if (TitleFileSource.isTitleFile(path)) {
       return TitleFileSource.readSource(path, pieceBytes);
     }
-    int inheritedBytes =
-        existing == null ? Title.DEFAULT_PIECE_BYTES : existing.title().pieceBytes();
-    return TitleSource.readPath(path, pieceBytes.orElse(inheritedBytes));
+    return TitleSource.readPath(path, choosePieceBytes(existing));
+  }
+
+  int choosePieceBytes(@Nullable CatalogueEntry existing) {
+    return pieceBytes.orElse(
+        existing == null ? Title.DEFAULT_PIECE_BYTES : existing.title().pieceBytes());
   }
 
   /** Returns the duration of one piece at {@link #bitsPerSecond}, if that is given. */
@@ -43,6 +52,25 @@ public record PublishRequest(
     Arguments.checkRange(
         "the duration of one piece in ms", durationMs, 1, Title.MAX_PIECE_DURATION_MS);
     return OptionalInt.of((int) durationMs);
+  }
+
+  /** Warns of an unknown duration unless {@code hasWarned}, which it then sets. */
+  int computePieceDurationMs(TitleSource source, AtomicBoolean hasWarned) throws IOException {
+    OptionalInt givenMs = findPieceDurationMs(source);
+    if (givenMs.isPresent()) {
+      return givenMs.getAsInt();
+    }
+    OptionalDouble measured = source.findBitsPerSecond();
+    if (measured.isEmpty() && source.layout().getPieceCount() > 1 && !hasWarned.getAndSet(true)) {
+      LOGGER.warn(
+          "The duration of {} is unknown, so 5 Mbit/s is assumed for it and for any like it. Pass"
+              + " --duration or --bitrate; formats other than MP4 are read only if ffprobe is"
+              + " installed.",
+          path);
+    }
+    double pieceMillibits = source.layout().pieceBytes() * 8_000.0;
+    long durationMs = Math.round(pieceMillibits / measured.orElse(DEFAULT_BITS_PER_SECOND));
+    return Math.clamp(durationMs, 1, Title.MAX_PIECE_DURATION_MS);
   }
 
   /** Returns how the existing title differs, as far as that shows without hashing; or null. */

@@ -9,7 +9,6 @@ import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.http.HttpError;
-import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.protocol.io.FileMoves;
@@ -44,16 +43,12 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Publishes titles: copies and hashes each, registers them in batches, then makes them visible to
  * servers. Repeating a run is harmless, and completes one that was interrupted.
  */
 public final class Publisher {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Publisher.class);
-  private static final double DEFAULT_BITS_PER_SECOND = 5e6;
 
   /** Small titles wait for the disk's syncs, which a file system merges. */
   private static final int THREAD_COUNT = 32;
@@ -245,7 +240,7 @@ public final class Publisher {
         PublishRequest request = requests.get(index + futures.size());
         futures.add(executor.submit(() -> prepareTitle(request, runId)));
       }
-      batch.add(awaitTitle(futures.remove()));
+      batch.add(awaitResult(futures.remove()));
       if (batch.size() == SignedTitleRecord.MAX_BATCH_SIZE
           || index + 1 == requests.size()
           || System.nanoTime() - batchStartNs >= MAX_BATCH_NS) {
@@ -276,7 +271,7 @@ public final class Publisher {
     int durationMs =
         similar != null && similar.manifestDigest().equals(manifest.getDigest())
             ? similar.title().pieceDurationMs()
-            : computePieceDurationMs(request, source);
+            : request.computePieceDurationMs(source, hasWarned);
     var registration =
         new TitleRegistration(
             request.name(),
@@ -346,7 +341,7 @@ public final class Publisher {
     entriesByName.put(entry.name(), entry);
     var task = new FutureTask<>(() -> prepareTitle(title.request, runId));
     task.run();
-    return awaitTitle(task);
+    return awaitResult(task);
   }
 
   /**
@@ -401,28 +396,7 @@ public final class Publisher {
     }
   }
 
-  private int computePieceDurationMs(PublishRequest request, TitleSource source)
-      throws IOException {
-    OptionalInt givenMs = request.findPieceDurationMs(source);
-    if (givenMs.isPresent()) {
-      return givenMs.getAsInt();
-    }
-    OptionalDouble bitsPerSecond = source.findBitsPerSecond();
-    if (bitsPerSecond.isEmpty()
-        && source.layout().getPieceCount() > 1
-        && !hasWarned.getAndSet(true)) {
-      LOGGER.warn(
-          "The duration of {} is unknown, so 5 Mbit/s is assumed for it and for any like it. Pass"
-              + " --duration or --bitrate; formats other than MP4 are read only if ffprobe is"
-              + " installed.",
-          request.path());
-    }
-    double pieceMillibits = source.layout().pieceBytes() * 8_000.0;
-    long durationMs = Math.round(pieceMillibits / bitsPerSecond.orElse(DEFAULT_BITS_PER_SECOND));
-    return Math.clamp(durationMs, 1, Title.MAX_PIECE_DURATION_MS);
-  }
-
-  private static Prepared awaitTitle(Future<Prepared> future) throws IOException {
+  static <T> T awaitResult(Future<T> future) throws IOException {
     try {
       return future.get();
     } catch (InterruptedException _) {

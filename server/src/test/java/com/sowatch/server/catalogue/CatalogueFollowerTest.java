@@ -143,7 +143,7 @@ class CatalogueFollowerTest {
   }
 
   /** Starts a synchronizer, and waits for three complete rounds. */
-  private void runSynchronizer(CatalogueFollower follower, AdminClient client) {
+  private void runSynchronizer(CatalogueFollower follower, AdminClient client) throws IOException {
     var roundCount = new AtomicInteger();
     var settings =
         new TitleSynchronizer.Settings(
@@ -155,7 +155,8 @@ class CatalogueFollowerTest {
               roundCount.incrementAndGet();
               return null;
             },
-            _ -> true);
+            _ -> true,
+            OriginDownload.Settings.load(List.of(), null));
     resources.push(new TitleSynchronizer(follower, client, new TitleCopier(directory), settings));
     await().atMost(TIMEOUT).until(() -> roundCount.get() > 6);
   }

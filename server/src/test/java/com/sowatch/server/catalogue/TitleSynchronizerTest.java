@@ -293,7 +293,8 @@ class TitleSynchronizerTest {
               activeThreads.add(Thread.currentThread());
               return content.findVersion(titleId);
             },
-            isScanned);
+            isScanned,
+            OriginDownload.Settings.load(List.of(), null));
     resources.push(
         new TitleSynchronizer(follower, tracker.client, new TitleCopier(directory), settings));
   }

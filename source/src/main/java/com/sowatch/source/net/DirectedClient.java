@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.InetAddress;
-import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
@@ -31,7 +30,6 @@ import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
-import org.apache.hc.client5.http.io.ManagedHttpClientConnection;
 import org.apache.hc.client5.http.protocol.HttpClientContext;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.HostnameVerificationPolicy;
@@ -40,13 +38,9 @@ import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpHost;
-import org.apache.hc.core5.http.config.Http1Config;
-import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
-import org.apache.hc.core5.http.impl.io.SocketHolder;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.reactor.ssl.SSLBufferMode;
 import org.apache.hc.core5.util.Timeout;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a request to a chosen address of its host. The {@code Host} header, SNI and the check of
@@ -215,34 +209,6 @@ public final class DirectedClient implements AutoCloseable {
       executor.execute(task);
       return awaitResult(task, Long.MAX_VALUE);
     }
-  }
-
-  /** The library's own connection writes requests, with their credentials, to its debug log. */
-  private static final class UnloggedConnection extends DefaultBHttpClientConnection
-      implements ManagedHttpClientConnection {
-    private UnloggedConnection() {
-      super(Http1Config.DEFAULT);
-    }
-
-    static UnloggedConnection createBound(@Nullable Socket socket) throws IOException {
-      var connection = new UnloggedConnection();
-      if (socket != null) {
-        connection.bind(socket);
-      }
-      return connection;
-    }
-
-    @Override
-    public @Nullable Socket getSocket() {
-      SocketHolder holder = getSocketHolder();
-      return holder == null ? null : holder.getSocket();
-    }
-
-    @Override
-    public void passivate() {}
-
-    @Override
-    public void activate() {}
   }
 
   private record Response<T>(

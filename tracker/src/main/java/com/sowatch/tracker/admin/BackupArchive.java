@@ -1,9 +1,12 @@
 package com.sowatch.tracker.admin;
 
 import com.google.common.io.ByteStreams;
+import com.sowatch.admin.MetadataFile;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.map.MapBackup;
 import com.sowatch.tracker.map.MapService;
+import com.sowatch.tracker.metadata.MetadataReplicator;
+import com.sowatch.tracker.metadata.MetadataStore;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
 import java.nio.file.StandardCopyOption;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
@@ -23,15 +27,16 @@ import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 
 /**
- * The form of a backup: a ZIP archive of a control table and map files, named as in a tracker's
- * data directory. Shards need no backup, because sources report their holdings again.
+ * The form of a backup: a ZIP archive of a control table, map files and manifests, named as in a
+ * tracker's data directory. Shards need no backup, because sources report their holdings again.
  */
 public final class BackupArchive {
-  static final long MAX_EXTRACTED_BYTES = 8L << 30;
+  static final long MAX_EXTRACTED_BYTES = 256L << 30;
 
   private static final Pattern ENTRY_NAME =
       Pattern.compile(
-          "control-table\\.gz|maps/\\d{1,18}(\\.snapshot|\\.delta|-[0-9a-f]{1,16}\\.staged)");
+          "control-table\\.gz|maps/\\d{1,18}(\\.snapshot|\\.delta|-[0-9a-f]{1,16}\\.staged)"
+              + "|metadata/[0-9a-f]{64}\\.manifest\\.gz");
 
   private BackupArchive() {}
 
@@ -58,8 +63,13 @@ public final class BackupArchive {
     }
   }
 
-  /** Leaves {@code output} open. */
-  static void writeArchive(byte[] table, MapService.Snapshot snapshot, OutputStream output)
+  /** Omits a manifest only if every tracker lacks it. Leaves {@code output} open. */
+  static void writeArchive(
+      byte[] table,
+      MapService.Snapshot snapshot,
+      Set<String> manifestDigests,
+      MetadataReplicator metadata,
+      OutputStream output)
       throws IOException {
     ZipOutputStream archive = openArchive(output);
     archive.putNextEntry(new ZipEntry(ControlBackup.FILE_NAME));
@@ -68,6 +78,15 @@ public final class BackupArchive {
       archive.putNextEntry(
           new ZipEntry(MapBackup.DIRECTORY_NAME + "/" + snapshot.version() + ".snapshot"));
       snapshot.content().writeTo(archive);
+    }
+    archive.setLevel(Deflater.NO_COMPRESSION);
+    for (String digest : manifestDigests) {
+      MetadataFile file = MetadataFile.forManifest(digest);
+      byte[] manifest = metadata.loadManifest(file);
+      if (manifest != null) {
+        archive.putNextEntry(new ZipEntry(MetadataStore.DIRECTORY_NAME + "/" + file.getName()));
+        archive.write(manifest);
+      }
     }
     archive.finish();
     archive.flush();
@@ -78,6 +97,7 @@ public final class BackupArchive {
     // A file that this truncates fails its checksum.
     InputStream content = ByteStreams.limit(archive, MAX_EXTRACTED_BYTES);
     Files.createDirectories(directory.resolve(MapBackup.DIRECTORY_NAME));
+    Files.createDirectories(directory.resolve(MetadataStore.DIRECTORY_NAME));
     for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
       if (ENTRY_NAME.matcher(entry.getName()).matches()) {
         Files.copy(

@@ -5,10 +5,12 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.sowatch.admin.Founding;
 import com.sowatch.admin.FoundingClient;
+import com.sowatch.admin.MetadataFile;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
+import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ClusterFounder;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
@@ -16,6 +18,8 @@ import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.WriteHeaders;
 import com.sowatch.tracker.map.MapBackup;
 import com.sowatch.tracker.map.MapService;
+import com.sowatch.tracker.metadata.MetadataReplicator;
+import com.sowatch.tracker.metadata.MetadataStore;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -26,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
 
@@ -40,10 +45,13 @@ public final class BackupRoutes {
 
   private final ControlPlane control;
   private final MapService maps;
+  private final MetadataReplicator metadata;
   private final Path stagingDirectory;
 
   /** {@code stagingDirectory} is deleted before and after each use. */
-  public BackupRoutes(ControlPlane control, MapService maps, Path stagingDirectory) {
+  public BackupRoutes(
+      ControlPlane control, MapService maps, MetadataReplicator metadata, Path stagingDirectory) {
+    this.metadata = metadata;
     this.control = control;
     this.maps = maps;
     this.stagingDirectory = stagingDirectory;
@@ -91,7 +99,7 @@ public final class BackupRoutes {
   /** Without this, a request to an empty tracker would wait for a control leader. */
   private void checkMembership(HttpCall call) throws HttpError {
     if (!control.getLayout().hasValue()
-        && Stream.of(FoundingClient.PATH, MapService.REPLICATION_PATH)
+        && Stream.of(FoundingClient.PATH, MapService.REPLICATION_PATH, MetadataFile.PATH)
             .noneMatch(call.getRequestTarget()::startsWith)) {
       throw new HttpError(503, ControlPlane.UNINITIALIZED_PROBLEM);
     }
@@ -101,7 +109,11 @@ public final class BackupRoutes {
     byte[] table = ControlBackup.encodeTable(control.getStore());
     // After the table, so that it is at least the version that the table names.
     MapService.Snapshot snapshot = maps.readSnapshot();
-    BackupArchive.writeArchive(table, snapshot, call.startStream(FoundingClient.BACKUP_MEDIA_TYPE));
+    // Also after the table, so that only a title that has been deleted since can be left out.
+    Set<String> digests =
+        Set.copyOf(new Catalogue(control.getStore()).listOriginDigests().values());
+    BackupArchive.writeArchive(
+        table, snapshot, digests, metadata, call.startStream(FoundingClient.BACKUP_MEDIA_TYPE));
   }
 
   private Founding foundCluster(HttpCall call) throws IOException, InterruptedException {
@@ -152,7 +164,11 @@ public final class BackupRoutes {
       var mapBackup = new MapBackup(stagingDirectory.resolve(MapBackup.DIRECTORY_NAME), table);
       return new ClusterFounder.Backup(
           table,
-          (adminUrls, minVersion) -> maps.stageBackup(mapBackup, adminUrls, minVersion),
+          (adminUrls, minVersion) -> {
+            metadata.restoreManifests(
+                stagingDirectory.resolve(MetadataStore.DIRECTORY_NAME), adminUrls);
+            return maps.stageBackup(mapBackup, adminUrls, minVersion);
+          },
           Math.max(System.currentTimeMillis(), clientTimeMs));
     } catch (IOException e) {
       throw describeUnusableBackup(e);

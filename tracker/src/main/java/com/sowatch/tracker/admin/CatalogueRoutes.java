@@ -14,22 +14,20 @@ import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
-import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.WriteGuard;
+import com.sowatch.tracker.metadata.MetadataReplicator;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The catalogue: its titles, and their registration and deletion. */
 public final class CatalogueRoutes {
@@ -37,9 +35,14 @@ public final class CatalogueRoutes {
   private final Catalogue catalogue;
   private final Supplier<KeyRing> keyRing;
   private final CatalogueMaintenance maintenance;
+  private final MetadataReplicator metadata;
 
   public CatalogueRoutes(
-      ControlPlane control, Supplier<KeyRing> keyRing, CatalogueMaintenance maintenance) {
+      ControlPlane control,
+      Supplier<KeyRing> keyRing,
+      CatalogueMaintenance maintenance,
+      MetadataReplicator metadata) {
+    this.metadata = metadata;
     this.keyRing = keyRing;
     store = control.getStore();
     catalogue = new Catalogue(store);
@@ -81,7 +84,8 @@ public final class CatalogueRoutes {
   private CatalogueEntry registerTitle(HttpCall call, WriteGuard guard)
       throws IOException, InterruptedException {
     TitleRegistration registration = call.readJson(TitleRegistration.class);
-    CatalogueEntry entry = registerTitles(guard, List.of(registration), null, Map.of()).getFirst();
+    CatalogueEntry entry =
+        registerTitles(guard, new RegistrationBatch(List.of(registration), null)).getFirst();
     if (!entry.equals(registration.withName(entry.name()).createEntry(entry.title().id()))) {
       throw new HttpError(
           409, "title \"" + entry.name() + "\" is registered with other content; use a new name");
@@ -91,20 +95,24 @@ public final class CatalogueRoutes {
 
   private List<CatalogueEntry> registerBatch(HttpCall call, WriteGuard guard)
       throws IOException, InterruptedException {
-    RegistrationBatch batch = call.readJson(RegistrationBatch.class);
-    Integer seconds = batch.replacedRetentionSeconds();
-    return registerTitles(
-        guard, batch.titles(), seconds == null ? null : Duration.ofSeconds(seconds), batch.trees());
+    return registerTitles(guard, call.readJson(RegistrationBatch.class));
   }
 
-  private List<CatalogueEntry> registerTitles(
-      WriteGuard guard,
-      List<TitleRegistration> registrations,
-      @Nullable Duration retention,
-      Map<String, TreeRoot> trees)
-      throws InterruptedException {
+  private List<CatalogueEntry> registerTitles(WriteGuard guard, RegistrationBatch batch)
+      throws IOException, InterruptedException {
+    for (TitleRegistration title : batch.titles()) {
+      if (batch.origins().containsKey(title.name())) {
+        metadata.secureManifest(title);
+      }
+    }
     maintenance.awaitReports();
-    return catalogue.registerTitles(guard, registrations, retention, trees);
+    Integer seconds = batch.replacedRetentionSeconds();
+    return catalogue.registerTitles(
+        guard,
+        batch.titles(),
+        seconds == null ? null : Duration.ofSeconds(seconds),
+        batch.trees(),
+        batch.origins());
   }
 
   /** Succeeds for a name that is already deleted, so that it can be repeated. */

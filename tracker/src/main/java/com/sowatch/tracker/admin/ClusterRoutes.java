@@ -50,6 +50,7 @@ public final class ClusterRoutes {
   private final FleetMonitor fleet;
   private final FollowerRoutes followers;
   private final NodeWarnings warnings;
+  private final OriginHealth origins;
   private final ControlPlane control;
 
   /** The body that sets a node's state. */
@@ -79,7 +80,9 @@ public final class ClusterRoutes {
       ControlPlane control,
       FleetMonitor fleet,
       FollowerRoutes followers,
-      NodeWarnings warnings) {
+      NodeWarnings warnings,
+      OriginHealth origins) {
+    this.origins = origins;
     this.fleet = fleet;
     this.followers = followers;
     this.warnings = warnings;
@@ -140,22 +143,32 @@ public final class ClusterRoutes {
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       Future<FleetStatus> servers = executor.submit(fleet::collectStatus);
       Future<List<String>> texts = executor.submit(warnings::collectWarnings);
+      Future<OriginHealth.Summary> originSummary = executor.submit(origins::collectSummary);
       ClusterView view = control.collectView();
       // An elected leader may be unable to commit, so only a commit proves that writes work.
       boolean canCommit =
           view.findLeader(view.layout().groups().getLast()) != null
               && control.getStore().canCommit(COMMIT_TIMEOUT);
       return describeCluster(
-          view, canCommit, NodeRpc.awaitResult(servers), NodeRpc.awaitResult(texts));
+          view,
+          canCommit,
+          NodeRpc.awaitResult(servers),
+          NodeRpc.awaitResult(texts),
+          NodeRpc.awaitResult(originSummary));
     }
   }
 
   private ClusterStatus describeCluster(
-      ClusterView view, boolean canCommit, FleetStatus servers, List<String> warningTexts) {
+      ClusterView view,
+      boolean canCommit,
+      FleetStatus servers,
+      List<String> warningTexts,
+      OriginHealth.Summary originSummary) {
     Layout layout = view.layout();
     Map<Integer, NodeReport.LedShard> shards = view.findLedShards();
     List<Integer> otherIds = OtherFounding.listNodeIds(view);
-    List<String> allWarnings = new ArrayList<>(warningTexts);
+    List<String> allWarnings = new ArrayList<>(originSummary.warnings());
+    allWarnings.addAll(warningTexts);
     if (!otherIds.isEmpty()) {
       allWarnings.addFirst(OtherFounding.describeContact(otherIds));
     }
@@ -171,6 +184,7 @@ public final class ClusterRoutes {
         areTrackersReady
             && !servers.isDegraded()
             && otherIds.isEmpty()
+            && originSummary.isReady()
             && catalogue.divergedTitleCount() == 0,
         areTrackersReady,
         view.isBalanced(),

@@ -173,6 +173,7 @@ public final class FleetMonitor implements AutoCloseable {
         serversByState.getOrDefault(FleetStatus.State.LIVE, List.of());
     BitSet unservedIds = catalogue.findAvailableIds();
     unservedIds.andNot(BitSet.valueOf(sample.servedTitleBitmap));
+    catalogue.listOriginDigests().keySet().forEach(unservedIds::clear);
     return new FleetStatus(
         liveServers.size(),
         serversByState.getOrDefault(FleetStatus.State.DOWN, List.of()).size(),

@@ -31,6 +31,7 @@ public final class MonitoringRoutes implements AutoCloseable {
   private final FleetMonitor fleet;
   private final FollowerRoutes followers;
   private final NodeWarnings warnings;
+  private final OriginHealth origins;
   private final RepeatingTask sampler = new RepeatingTask("traffic", WINDOW, this::sampleTraffic);
   private Map<String, Long> lastTotals = Map.of();
   private long lastSampleNs = System.nanoTime();
@@ -44,7 +45,9 @@ public final class MonitoringRoutes implements AutoCloseable {
       TrafficRecorder recorder,
       FleetMonitor fleet,
       FollowerRoutes followers,
-      NodeWarnings warnings) {
+      NodeWarnings warnings,
+      OriginHealth origins) {
+    this.origins = origins;
     this.fleet = fleet;
     this.followers = followers;
     this.warnings = warnings;
@@ -64,7 +67,7 @@ public final class MonitoringRoutes implements AutoCloseable {
         Access.PUBLIC,
         call ->
             TrackerMetrics.sendMetrics(
-                call, control, metrics, recorder, fleet, followers, warnings));
+                call, control, metrics, recorder, fleet, followers, warnings, origins));
     StatusPage.addRoutes(http);
     Routes.addJsonRoute(http, "GET", "/v1/traffic", Access.OPERATOR, _ -> collectTraffic());
   }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves a name from a replaced title to its successor. A publisher may die after registering that,
  * so both the switch and the deletion wait until a server reports it. The deletion also waits until
- * a server has hashed it. Thread-safe.
+ * a server has hashed it. A title with origins was hashed before its registration, and waits for
+ * neither. Thread-safe.
  */
 public final class ReplacedTitles {
   /** Asks the shards for the live servers that report a title. */
@@ -63,7 +64,7 @@ public final class ReplacedTitles {
 
   TitleLocation locateId(TitleRecord record, Endpoint address) throws InterruptedException {
     TitleLocation location = locator.locateRecord(record, address);
-    if (!location.servers().isEmpty() && !isServed(record)) {
+    if (location.hasSource() && !isServed(record)) {
       locatedRecords.add(record);
     }
     return location;
@@ -72,13 +73,13 @@ public final class ReplacedTitles {
   /** Locates a name's current title or, until a server has had that, one that it replaced. */
   TitleLocation locateName(TitleRecord current, Endpoint address) throws InterruptedException {
     TitleLocation location = locateId(current, address);
-    if (location.servers().isEmpty() && !isServed(current)) {
+    if (!location.hasSource() && !isServed(current)) {
       for (TitleRecord replaced : catalogue.listSuccession(current.entry().name()).reversed()) {
         if (replaced.isCurrent() || replaced.state() == TitleRecord.State.DELETED) {
           continue;
         }
         TitleLocation earlier = replaced.isAvailable() ? locateId(replaced, address) : location;
-        if (!earlier.servers().isEmpty()) {
+        if (earlier.hasSource()) {
           return earlier;
         }
         if (isServed(replaced)) {
@@ -106,7 +107,7 @@ public final class ReplacedTitles {
   public void updateCatalogue() throws InterruptedException {
     saveServedSuccessors();
     intactTitles.cleanUp();
-    if (intactTitles.size() > 0) {
+    if (intactTitles.size() > 0 || store.isLeader()) {
       deleteExpiredTitles();
     }
   }
@@ -174,8 +175,9 @@ public final class ReplacedTitles {
     Endpoint address = Endpoint.fromAddress(InetAddress.getLoopbackAddress(), 0);
     for (TitleRecord candidate : records.reversed()) {
       if (candidate.state() != TitleRecord.State.DELETED
-          && intactTitles.getIfPresent(candidate.entry()) != null
-          && !locateId(candidate, address).servers().isEmpty()) {
+          && (intactTitles.getIfPresent(candidate.entry()) != null
+              || catalogue.findOrigins(candidate.entry()) != null)
+          && locateId(candidate, address).hasSource()) {
         return records.indexOf(candidate);
       }
     }

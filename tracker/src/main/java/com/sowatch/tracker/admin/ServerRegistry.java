@@ -25,6 +25,10 @@ record ServerRegistry(ControlStore store) {
   /** {@code downEpochSecond} is 0 while the server is live. */
   record Entry(Endpoint address, String group, long downEpochSecond) {}
 
+  boolean isEmpty() {
+    return store.getValues(KEY_PREFIX).isEmpty();
+  }
+
   Map<Long, Entry> readEntries() {
     Map<Long, Entry> entries = new HashMap<>();
     store

@@ -25,6 +25,7 @@ import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.control.Catalogue;
@@ -198,7 +199,8 @@ public final class TitleRoutes {
       throws InterruptedException {
     if (record.isCurrent() && catalogue.hasRecentUndo(record.getId(), UNDO_HOLD)) {
       return new TitleLocation(
-          record.entry(), control.getRouting().directory(), List.of(), record.version());
+              record.entry(), control.getRouting().directory(), List.of(), record.version())
+          .withOrigins(catalogue.findOrigins(record.entry()));
     }
     return isByName
         ? replacedTitles.locateName(record, address)
@@ -210,14 +212,20 @@ public final class TitleRoutes {
     int titleId = record.getId();
     TrackerDirectory directory = control.getRouting().directory();
     List<ServerAddress> servers = List.of();
+    TitleOrigins origins = catalogue.findOrigins(record.entry());
     int attemptCount = Math.min(MAX_SHARD_ATTEMPTS, directory.getShardCount());
+    if (origins != null) {
+      // Each attempt waits for a serving thread, and the title can start without a server.
+      attemptCount = new ServerRegistry(control.getStore()).isEmpty() ? 0 : 1;
+    }
     for (int rank = 0; rank < attemptCount && servers.isEmpty(); rank++) {
       servers =
           findServers(
               new Query(
                   directory.findShard(titleId, rank), address, titleId, 0, null, includesDrained));
     }
-    return new TitleLocation(record.entry(), directory, servers, record.version());
+    return new TitleLocation(record.entry(), directory, servers, record.version())
+        .withOrigins(origins);
   }
 
   private List<ServerAddress> findServers(Query query) throws InterruptedException {

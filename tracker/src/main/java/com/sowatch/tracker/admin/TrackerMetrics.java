@@ -56,7 +56,8 @@ final class TrackerMetrics {
       TrafficRecorder traffic,
       FleetMonitor fleet,
       FollowerRoutes followers,
-      NodeWarnings warnings)
+      NodeWarnings warnings,
+      OriginHealth origins)
       throws IOException {
     var metrics = new TrackerMetrics();
     metrics.addNode(control);
@@ -65,6 +66,14 @@ final class TrackerMetrics {
     metrics.addTraffic(traffic);
     metrics.addFleet(fleet.findLocalStatus());
     metrics.addCatalogue(followers.getStatus());
+    metrics.addGauge(
+        "origin_faults",
+        "Origins of titles that account services have found faulty.",
+        origins.listFaults().size());
+    metrics.addGauge(
+        "missing_manifests",
+        "Manifests of titles with origins that this tracker lacks.",
+        origins.countMissingManifests());
     metrics.addCertificates(warnings.getCertificateExpiries());
     var writer = PrometheusTextFormatWriter.create();
     writer.write(call.startStream(writer.getContentType()), metrics.snapshots.build());
@@ -146,7 +155,7 @@ final class TrackerMetrics {
               Labels.of("state", "drained"), (long) fleet.drainedCount()));
       addGauge(
           "unserved_titles",
-          "Titles on offer that no live server holds.",
+          "Titles on offer without an origin or a live server.",
           fleet.unservedTitleCount());
       addGauge("server_slots", "Slots that live servers give the led shards.", fleet.slotCount());
       addGauge("server_leases", "Leases of those slots.", fleet.leaseCount());

@@ -9,6 +9,7 @@ import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.protocol.io.Json;
 import com.sowatch.replication.ReplicationException;
@@ -17,6 +18,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,12 @@ public final class Catalogue {
    * history and is no part of a title's record.
    */
   private static final String TREE_PREFIX = "titles/tree/";
+
+  /**
+   * By id and manifest digest, the {@link TitleOrigins} of a title that is not deleted. They may be
+   * secret and they change, so they are no part of its record.
+   */
+  private static final String ORIGINS_PREFIX = "titles/origins/";
 
   private static final int PAGE_RECORD_COUNT = 2_000;
 
@@ -65,15 +73,16 @@ public final class Catalogue {
   public List<CatalogueEntry> registerTitles(
       WriteGuard guard, List<TitleRegistration> registrations, @Nullable Duration retention)
       throws InterruptedException {
-    return registerTitles(guard, registrations, retention, Map.of());
+    return registerTitles(guard, registrations, retention, Map.of(), Map.of());
   }
 
-  /** Also stores {@code trees}, by manifest digest. */
+  /** Also stores {@code trees}, by manifest digest, and {@code origins}, by name. */
   public List<CatalogueEntry> registerTitles(
       WriteGuard guard,
       List<TitleRegistration> registrations,
       @Nullable Duration retention,
-      Map<String, TreeRoot> trees)
+      Map<String, TreeRoot> trees,
+      Map<String, TitleOrigins> origins)
       throws InterruptedException {
     return runEdit(edit -> {
       trees.forEach((digest, tree) -> {
@@ -91,7 +100,8 @@ public final class Catalogue {
             requested.withName(
                 names.resolveName(requested.name(), name -> edit.findCurrentRecord(name) != null));
         TitleRecord previous = edit.findCurrentRecord(registration.name());
-        entries.add(registerTitle(edit, guard, registration, retention));
+        entries.add(
+            registerTitle(edit, guard, registration, retention, origins.get(requested.name())));
         TitleRecord current = edit.findCurrentRecord(registration.name());
         if (previous != null && current != null && current.getId() != previous.getId()) {
           successorIds.put(previous.getId(), current.getId());
@@ -107,7 +117,8 @@ public final class Catalogue {
       CatalogueEdit edit,
       WriteGuard guard,
       TitleRegistration registration,
-      @Nullable Duration retention) {
+      @Nullable Duration retention,
+      @Nullable TitleOrigins origins) {
     String name = registration.name();
     if (edit.hasClaimedName(guard, name)) {
       return findRegisteredEntry(registration);
@@ -116,6 +127,10 @@ public final class Catalogue {
     CatalogueEntry entry = edit.registerTitle(registration, retention);
     if (entry.equals(registration.createEntry(entry.title().id()))) {
       edit.claimName(guard, name);
+      if (origins != null
+          && !Json.toText(origins).equals(edit.readValue(formatOriginsKey(entry)))) {
+        edit.writeValue(formatOriginsKey(entry), Json.toText(origins));
+      }
     }
     return entry;
   }
@@ -360,6 +375,27 @@ public final class Catalogue {
   public @Nullable TreeRoot findTree(CatalogueEntry entry) {
     String text = store.getValue(TREE_PREFIX + entry.manifestDigest());
     return text == null ? null : Json.MAPPER.readValue(text, TreeRoot.class);
+  }
+
+  public @Nullable TitleOrigins findOrigins(CatalogueEntry entry) {
+    String text = store.getValue(formatOriginsKey(entry));
+    return text == null ? null : Json.MAPPER.readValue(text, TitleOrigins.class);
+  }
+
+  /** Returns by id the manifest digests of the titles that have origins, from the local copy. */
+  public Map<Integer, String> listOriginDigests() {
+
+    Map<Integer, String> digests = new HashMap<>();
+    for (String key : store.getValues(ORIGINS_PREFIX).keySet()) {
+      int slash = key.lastIndexOf('/');
+      digests.put(
+          Integer.parseInt(key, ORIGINS_PREFIX.length(), slash, 10), key.substring(slash + 1));
+    }
+    return digests;
+  }
+
+  static String formatOriginsKey(CatalogueEntry entry) {
+    return ORIGINS_PREFIX + entry.title().id() + "/" + entry.manifestDigest();
   }
 
   /** Returns {@code record}, as withdrawn if the divergence stops its title. */

@@ -226,6 +226,9 @@ final class CatalogueEdit {
           .filter(writeId -> !writeIds.contains(writeId) && !hasEarlierWrite(titleId, writeId))
           .forEach(writeId -> draft.putGuardValue(formatImportedKey(titleId, writeId), ""));
     }
+    if (record.state() == TitleRecord.State.DELETED) {
+      removeValue(Catalogue.formatOriginsKey(record.entry()));
+    }
     if (previous == null || !previous.record().equals(record)) {
       writeValue(CatalogueIndex.RECORD_PREFIX + titleId, Json.toText(record));
     }

@@ -28,7 +28,7 @@ final class HandlerPool {
     return call -> {
       if (!permits.tryAcquire()) {
         call.setResponseHeader("Retry-After", "5");
-        throw new HttpError(503, maxCallCount + " map requests are already in progress");
+        throw new HttpError(503, maxCallCount + " requests of this kind are already in progress");
       }
       try {
         awaitResult(

@@ -1,0 +1,25 @@
+package com.sowatch.server.media;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * The files of a packager's output. Paths are relative and decoded, with {@code /} as the
+ * separator.
+ */
+interface PackageFiles {
+  boolean containsFile(String path) throws IOException;
+
+  /**
+   * Announces a file that the title has. An unusable one fails this call or {@link #getByteCount}.
+   */
+  void addFile(String path) throws IOException;
+
+  /** Returns the length of a file that was added. */
+  long getByteCount(String path) throws IOException;
+
+  /** Returns the first bytes of a file that was added. */
+  ByteBuffer readHead(String path, int length) throws IOException;
+
+  byte[] readPlaylist(String path) throws IOException;
+}

@@ -1,0 +1,104 @@
+package com.sowatch.server.origin;
+
+import com.sowatch.protocol.OriginFiles;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.protocol.content.TitleOrigins;
+import com.sowatch.protocol.io.Urls;
+import com.sowatch.source.origin.OriginClient;
+import com.sowatch.source.origin.OriginException;
+import com.sowatch.source.origin.OriginRequest;
+import com.sowatch.source.origin.RangeReader;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+
+/**
+ * Reads one title's files from the origin at {@code url}. Thread-safe.
+ *
+ * @param attemptCount of a read that finds the origin unavailable
+ */
+public record OriginReader(OriginClient client, URI url, OriginSigner signer, int attemptCount) {
+  private static final Duration SIGNATURE_VALIDITY = Duration.ofHours(1);
+  private static final int FIRST_RETRY_DELAY_MS = 250;
+
+  /**
+   * By a range request, since a presigned URL does not allow HEAD. {@code path} is empty for a
+   * single file.
+   */
+  public long readByteCount(String path) throws IOException {
+    return repeatRead(() -> {
+      try (OriginRequest request = client.createRequest(locateFile(path))) {
+        var _ = request.readRange(0, 1);
+        if (request.getFileLength() < 0) {
+          throw new OriginException(
+              OriginException.Fault.NO_RANGES, url, "gives no file length in Content-Range");
+        }
+        return request.getFileLength();
+      }
+    });
+  }
+
+  public byte[] readFile(String path, int maxBytes) throws IOException {
+    return repeatRead(() -> {
+      try (OriginRequest request = client.createRequest(locateFile(path))) {
+        return request.readFile(maxBytes, _ -> {});
+      }
+    });
+  }
+
+  /** Returns unverified bytes of the title that {@code files} hold. */
+  public byte[] readRange(OriginFiles files, long offset, int length) throws IOException {
+    return repeatRead(() ->
+        new RangeReader(client, files, file -> locateFile(file.path()), offset, offset + length)
+            .readAllBytes());
+  }
+
+  /** Returns the verified piece. {@code files} are the manifest's. */
+  public byte[] readPiece(Manifest manifest, OriginFiles files, int piece) throws IOException {
+    byte[] bytes =
+        readRange(files, (long) piece * manifest.getPieceBytes(), manifest.getPieceLength(piece));
+    if (!manifest.matchesPiece(piece, ByteBuffer.wrap(bytes))) {
+      throw new OriginException(
+          OriginException.Fault.CHANGED,
+          url,
+          "has changed: piece " + piece + " does not match its hash");
+    }
+    return bytes;
+  }
+
+  @Override
+  public String toString() {
+    return Urls.formatOrigin(url);
+  }
+
+  private URI locateFile(String path) {
+    return signer
+        .prepareSigning(url, Instant.now().plus(SIGNATURE_VALIDITY))
+        .apply(TitleOrigins.resolveFile(url, path));
+  }
+
+  private <T> T repeatRead(Read<T> read) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return read.runRead();
+      } catch (OriginException e) {
+        if (attempt >= attemptCount || e.getFault() != OriginException.Fault.UNAVAILABLE) {
+          throw e;
+        }
+      }
+      try {
+        Thread.sleep((long) FIRST_RETRY_DELAY_MS << (attempt - 1));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while waiting for the origin");
+      }
+    }
+  }
+
+  private interface Read<T> {
+    T runRead() throws IOException;
+  }
+}

@@ -1,0 +1,2 @@
+/** Signs the URLs of origins, and reads titles from them. */
+package com.sowatch.server.origin;

@@ -1,0 +1,104 @@
+package com.sowatch.server.publishing;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.sowatch.protocol.OriginFiles;
+import com.sowatch.protocol.content.FileIndex;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.protocol.content.TreeRoot;
+import com.sowatch.protocol.content.TreeWriter;
+import com.sowatch.server.origin.OriginReader;
+import com.sowatch.source.storage.FileIo;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a title from an origin once, and keeps only its hashes and a sample. */
+final class OriginHasher {
+  /** Enough for 1 Gbit/s at a round trip of 100 ms. */
+  private static final int CONCURRENT_PIECE_COUNT = 8;
+
+  /** A container's duration is within this distance of the file's start or end. */
+  private static final long SAMPLE_BYTES = 32 << 20;
+
+  record Result(Manifest manifest, TreeRoot tree) {}
+
+  private OriginHasher() {}
+
+  /**
+   * Hashes the title of {@code layout} and {@code index}, which is null for a single file.
+   *
+   * @param treeFile gets the tree in the form of a {@link MetadataFile}
+   * @param sampleFile gets the start and the end of a single file, with a hole between them
+   * @param listener gets the length of each piece that is hashed
+   */
+  static Result hashTitle(
+      OriginReader reader,
+      Manifest.Layout layout,
+      @Nullable FileIndex index,
+      Path treeFile,
+      Path sampleFile,
+      IntConsumer listener)
+      throws IOException {
+    OriginFiles files =
+        index == null ? OriginFiles.forSingleFile(layout.byteCount()) : index.listOriginFiles();
+    ByteBuffer hashes = ByteBuffer.allocate(layout.getPieceCount() * Manifest.HASH_BYTES);
+    var nextPiece = new AtomicInteger();
+    try (FileChannel tree = FileChannel.open(treeFile, StandardOpenOption.WRITE);
+        FileChannel sample = FileChannel.open(sampleFile, StandardOpenOption.WRITE)) {
+      var writer =
+          new TreeWriter(layout, index, (offset, bytes) -> FileIo.writeFully(tree, offset, bytes));
+      runConcurrently(() -> {
+        for (int piece; (piece = nextPiece.getAndIncrement()) < layout.getPieceCount(); ) {
+          long offset = (long) piece * layout.pieceBytes();
+          ByteBuffer bytes =
+              ByteBuffer.wrap(reader.readRange(files, offset, layout.getPieceLength(piece)));
+          hashes.put(piece * Manifest.HASH_BYTES, Manifest.hashBytes(bytes));
+          writer.addPiece(piece, bytes);
+          if (index == null
+              && Math.min(offset, layout.byteCount() - offset - bytes.limit()) < SAMPLE_BYTES) {
+            FileIo.writeFully(sample, offset, bytes);
+          }
+          listener.accept(bytes.limit());
+        }
+        return true;
+      });
+      Manifest manifest =
+          Manifest.fromHashes(layout.byteCount(), layout.pieceBytes(), hashes.array(), index);
+      TreeRoot root = writer.finishTree(manifest.getDigest());
+      byte[] checksum = MoreFiles.asByteSource(treeFile).hash(Hashing.sha256()).asBytes();
+      FileIo.writeFully(tree, tree.size(), ByteBuffer.wrap(checksum));
+      return new Result(manifest, root);
+    }
+  }
+
+  /** Ends at the first failure. */
+  private static void runConcurrently(Callable<Boolean> task) throws IOException {
+    ExecutorService executor =
+        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+    try {
+      var results = new ExecutorCompletionService<Boolean>(executor);
+      for (int index = 0; index < CONCURRENT_PIECE_COUNT; index++) {
+        var _ = results.submit(task);
+      }
+      for (int index = 0; index < CONCURRENT_PIECE_COUNT; index++) {
+        var _ = Publisher.awaitResult(results.take());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while publishing");
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package com.sowatch.source.origin;
+
+import com.sowatch.protocol.OriginFiles;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+
+/**
+ * Reads a range of a title from one origin. It may span dozens of small files, so their requests
+ * overlap. The bytes are not verified. Any thread may close it.
+ */
+public final class RangeReader implements AutoCloseable {
+  /** As many as a browser opens to one host. */
+  private static final int MAX_REQUEST_COUNT = 6;
+
+  /**
+   * The next request is sent once less is outstanding, so that it barely delays the bytes before
+   * it.
+   */
+  private static final int MAX_OUTSTANDING_BYTES = 256 << 10;
+
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** Takes the bytes in order. The array is reused. */
+  @FunctionalInterface
+  public interface Sink {
+    void acceptBytes(byte[] bytes, int count);
+  }
+
+  private record Part(
+      OriginFiles.Extent file,
+      URI url,
+      long start,
+      int length,
+      OriginRequest request,
+      FutureTask<Boolean> opening) {}
+
+  private final List<Part> parts = new ArrayList<>();
+  private final long start;
+  private final long end;
+  private int openedCount;
+  private long outstandingBytes;
+
+  /** Prepares the read of the title's bytes from {@code start} to before {@code end}. */
+  public RangeReader(
+      OriginClient client,
+      OriginFiles files,
+      Function<OriginFiles.Extent, URI> locator,
+      long start,
+      long end) {
+    this.start = start;
+    this.end = end;
+    for (OriginFiles.Extent file : files.selectRange(start, end).files()) {
+      long partStart = Math.max(start, file.titleOffset());
+      int length = (int) (Math.min(end, file.getTitleEnd()) - partStart);
+      URI url = locator.apply(file);
+      OriginRequest request = client.createRequest(url);
+      var opening =
+          new FutureTask<>(() -> {
+            request.openRange(file.fileOffset() + partStart - file.titleOffset(), length);
+            return true;
+          });
+      parts.add(new Part(file, url, partStart, length, request, opening));
+    }
+  }
+
+  /** See {@link OriginRequest#getConnectedMs}. */
+  public long getConnectedMs() {
+    return parts.isEmpty() ? -1 : parts.get(0).request.getConnectedMs();
+  }
+
+  public byte[] readAllBytes() throws IOException {
+    ByteBuffer output = ByteBuffer.allocate((int) (end - start));
+    readBytes((bytes, count) -> output.put(bytes, 0, count));
+    return output.array();
+  }
+
+  /** Blocks until {@code sink} has had every byte. */
+  public void readBytes(Sink sink) throws IOException {
+    try {
+      byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, end - start)];
+      long position = start;
+      for (int index = 0; index < parts.size(); index++) {
+        Part part = parts.get(index);
+        writePadding(sink, buffer, part.start - position);
+        openParts(index);
+        awaitResponse(part);
+        for (int count; (count = part.request.readBytes(buffer, 0, buffer.length)) > 0; ) {
+          outstandingBytes -= count;
+          openParts(index);
+          sink.acceptBytes(buffer, count);
+        }
+        position = part.start + part.length;
+      }
+      writePadding(sink, buffer, end - position);
+    } finally {
+      close();
+    }
+  }
+
+  @Override
+  public void close() {
+    parts.forEach(part -> part.request.close());
+  }
+
+  private void openParts(int currentIndex) {
+    while (openedCount < Math.min(parts.size(), currentIndex + MAX_REQUEST_COUNT)
+        && outstandingBytes < MAX_OUTSTANDING_BYTES) {
+      Part part = parts.get(openedCount++);
+      outstandingBytes += part.length;
+      OriginClient.EXECUTOR.execute(part.opening);
+    }
+  }
+
+  private static void awaitResponse(Part part) throws IOException {
+    try {
+      part.opening.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for an origin");
+    }
+    long expectedLength = part.file.fileOffset() + part.file.length();
+    long length = part.request.getFileLength();
+    if (length >= 0 && length != expectedLength) {
+      throw new OriginException(
+          OriginException.Fault.CHANGED,
+          part.url,
+          "has changed: a file has " + length + " bytes instead of " + expectedLength);
+    }
+  }
+
+  private static void writePadding(Sink sink, byte[] buffer, long byteCount) {
+    for (long remaining = byteCount; remaining > 0; remaining -= buffer.length) {
+      Arrays.fill(buffer, (byte) 0);
+      sink.acceptBytes(buffer, (int) Math.min(remaining, buffer.length));
+    }
+  }
+}

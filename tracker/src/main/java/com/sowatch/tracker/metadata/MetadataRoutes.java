@@ -1,0 +1,105 @@
+package com.sowatch.tracker.metadata;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Longs;
+import com.sowatch.admin.MetadataFile;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
+import com.sowatch.protocol.Arguments;
+import com.sowatch.tracker.control.ControlPlane;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Stores and serves {@link MetadataFile}s, for publishers, followers and other trackers. */
+public record MetadataRoutes(
+    ControlPlane control, MetadataStore store, MetadataReplicator replicator) {
+  private static final int MAX_RANGE_BYTES = 1 << 20;
+
+  /** {@code limiter} moves a handler, which may block on the disk, to a bounded pool of threads. */
+  public void addRoutes(HttpService http, UnaryOperator<HttpService.Handler> limiter) {
+    String pattern = MetadataFile.PATH + "{file}";
+    http.addRoute("PUT", pattern, Access.OPERATOR, limiter.apply(this::receiveFile));
+    http.addRoute("GET", pattern, Access.ACCOUNT, limiter.apply(this::sendFile));
+  }
+
+  private void receiveFile(HttpCall call) throws IOException, InterruptedException {
+    MetadataFile file = parseFile(call);
+    store.storeFile(file, call.getRequestBody());
+    if (!isLocal(call)) {
+      replicator.replicateFile(file);
+    }
+    call.sendJson(Map.of());
+  }
+
+  private void sendFile(HttpCall call) throws IOException {
+    MetadataFile file = parseFile(call);
+    byte[] bytes;
+    if (!file.isTree()) {
+      bytes = isLocal(call) ? store.readManifest(file) : replicator.loadManifest(file);
+    } else if (isLocal(call) && call.getQueryParameter("offset") == null) {
+      sendWholeTree(call, file);
+      return;
+    } else {
+      bytes = readTreeBytes(call, file);
+    }
+    if (bytes == null) {
+      throw describeMissingFile(file);
+    }
+    call.sendBytes(200, "application/octet-stream", bytes);
+  }
+
+  private void sendWholeTree(HttpCall call, MetadataFile file) throws IOException {
+    try (InputStream content = Files.newInputStream(store.resolvePath(file))) {
+      content.transferTo(call.startStream("application/octet-stream"));
+    } catch (NoSuchFileException _) {
+      throw describeMissingFile(file);
+    }
+  }
+
+  private byte @Nullable [] readTreeBytes(HttpCall call, MetadataFile file) throws IOException {
+    long offset = parseNumber(call, "offset", Long.MAX_VALUE / 2);
+    int length = (int) parseNumber(call, "length", MAX_RANGE_BYTES);
+    try {
+      return MoreFiles.asByteSource(store.resolvePath(file)).slice(offset, length).read();
+    } catch (NoSuchFileException _) {
+      return isLocal(call) ? null : replicator.fetchTreeBytes(file, offset, length);
+    }
+  }
+
+  /** An empty tracker takes only the copies of a restore. */
+  private MetadataFile parseFile(HttpCall call) throws HttpError {
+    if (!isLocal(call) && !control.getLayout().hasValue()) {
+      throw new HttpError(503, ControlPlane.UNINITIALIZED_PROBLEM);
+    }
+    MetadataFile file = MetadataFile.parseName(call.getPathParameter("file"));
+    if (file == null) {
+      throw new HttpError(400, "file must be DIGEST.manifest.gz or DIGEST.tree");
+    }
+    return file;
+  }
+
+  private static boolean isLocal(HttpCall call) {
+    return "true".equals(call.getQueryParameter(MetadataReplicator.LOCAL_PARAMETER));
+  }
+
+  private static long parseNumber(HttpCall call, String name, long max) {
+    Long value = Longs.tryParse(Objects.requireNonNullElse(call.getQueryParameter(name), ""));
+    if (value == null) {
+      throw new IllegalArgumentException(name + " must be a whole number");
+    }
+    Arguments.checkRange(name, value, 0, max);
+    return value;
+  }
+
+  private static HttpError describeMissingFile(MetadataFile file) {
+    return new HttpError(404, "the trackers lack " + file.getName() + "; publish its title again");
+  }
+}
