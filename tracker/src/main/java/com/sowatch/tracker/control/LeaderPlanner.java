@@ -48,10 +48,10 @@ final class LeaderPlanner {
   /** Returns the new leader of each group whose leadership should move. */
   static Map<Placement, Integer> planTransfers(ClusterView view) {
     var planner = new LeaderPlanner(view);
-    // Balancing moves the first shard that fits, and a target of unknown speed should get a small
-    // one.
+    // The shards that stay are counted first. Balancing moves the first shard that fits, and a
+    // target of unknown speed should get a small one.
     view.layout().groups().stream()
-        .sorted(Comparator.comparingDouble(planner::getDemand))
+        .sorted(Comparator.comparing(planner::mustMove).thenComparingDouble(planner::getDemand))
         .forEach(planner::assignLeader);
     boolean isImproved = true;
     while (isImproved) {
@@ -74,7 +74,10 @@ final class LeaderPlanner {
       return;
     }
     if (!candidateIds.contains(leaderId)) {
-      leaderId = Collections.min(candidateIds, Comparator.comparingInt(this::countShards));
+      leaderId =
+          Collections.min(
+              candidateIds,
+              Comparator.comparingInt(this::countShards).thenComparingLong(this::countTakeovers));
     }
     leaderIds.put(group, leaderId);
     // Leading the control group costs next to nothing, so it is not balanced.
@@ -112,6 +115,17 @@ final class LeaderPlanner {
       }
     }
     return false;
+  }
+
+  private boolean mustMove(Placement group) {
+    return !view.findTargetIds(group).contains(view.findLeaderId(group));
+  }
+
+  /** A new shard costs more than one that a node already leads, above all after its restart. */
+  private long countTakeovers(int nodeId) {
+    return leaderIds.entrySet().stream()
+        .filter(each -> each.getValue() == nodeId && view.findLeaderId(each.getKey()) != nodeId)
+        .count();
   }
 
   private double getDemand(Placement group) {

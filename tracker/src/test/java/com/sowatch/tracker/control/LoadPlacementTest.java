@@ -127,6 +127,15 @@ class LoadPlacementTest extends ModelCluster {
   }
 
   @Test
+  void leavingNodeSpreadsItsShardsAlthoughOneNodeLeadsNone() {
+    foundCluster(3, 3);
+    leaderIds.putAll(Map.of("shard-0", 1, "shard-1", 1, "shard-2", 2, "control", 2));
+    layout = layout.withNode(layout.getNode(1).withState(TrackerNode.State.DRAINING));
+
+    assertThat(LeaderPlanner.planTransfers(createView()).values()).containsExactlyInAnyOrder(0, 2);
+  }
+
+  @Test
   void slowNodeIsRetriedWithTheSmallestShard() {
     shardSizes.putAll(Map.of(0, 1.3, 1, 1.2, 2, 1.1, 5, 0.9));
     startCluster(3, 6);
