@@ -45,6 +45,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Warm starts](warm-start.md)
 - [The burst after a long outage](recovery-burst.md)
 - [Fewer exchanges, against the stability gate](fewer-exchanges.md)
+- [Hints in place of polling](hints.md)
 - [JRaft behind a narrow interface](replication.md)
 - [Restarting a replica whose disk cannot be trusted](replication-recovery.md)
 - [CPU for each committed entry](replication-speed.md)
@@ -138,6 +139,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K24: a viewer can starve after more than 64 servers have answered 429](bugs/K24.md)
 - [K25: servers and titles are lost to viewers during a tracker outage](bugs/K25.md)
 - [K26: at the onset of an overload, some needs get no reply within 3 s](bugs/K26.md)
+- [limit-probe: a probe of a packet limit loses datagrams for a round or two](bugs/limit-probe.md)
 - [K27: a large failover expires live sources, and a zone's loss overloads a survivor](bugs/K27.md)
 - [K29: pieces are late at round trips of 200 ms and more](bugs/K29.md)
 - [K30: close followers take their pieces from servers](bugs/K30.md)

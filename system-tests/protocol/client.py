@@ -91,6 +91,7 @@ class Client:
         self.lease_ids: list[int] = []
         self.listed_at = math.inf
         self.map_version = 0
+        self.capabilities = 0
         self.offer: Message | None = None
         self.connectivity: Message | None = None
         self.http_connection: http.client.HTTPConnection | None = None
@@ -143,6 +144,7 @@ class Client:
             "access_pass": self.access_pass,
             "lease_ids": self.lease_ids,
             "connectivity": self.connectivity,
+            "capabilities": self.capabilities,
             **fields,
         }
 
@@ -151,19 +153,28 @@ class Client:
 
     def receive_reply(self, timeout_seconds: float, sequence: int | None = None) -> Message | None:
         """Returns the next reply to `sequence` or to any exchange, or None after the timeout."""
+        return self.receive_message("reply", timeout_seconds, sequence)
+
+    def receive_hint(self, timeout_seconds: float) -> Message | None:
+        """Returns the hint that follows the latest exchange, or None after the timeout."""
+        return self.receive_message("hint", timeout_seconds, self.sequence)
+
+    def receive_message(
+        self, expected_kind: str, timeout_seconds: float, sequence: int | None
+    ) -> Message | None:
         deadline = time.monotonic() + timeout_seconds
         while (remaining_seconds := deadline - time.monotonic()) > 0:
             self.socket.settimeout(remaining_seconds)
             try:
-                kind, reply = self.credential.open_message(self.socket.recv(MAX_DATAGRAM_BYTES))
+                kind, message = self.credential.open_message(self.socket.recv(MAX_DATAGRAM_BYTES))
             except TimeoutError:
                 break
             if (
-                kind == "reply"
-                and reply["incarnation"] == self.incarnation
-                and sequence in (None, reply["sequence"])
+                kind == expected_kind
+                and message["incarnation"] == self.incarnation
+                and sequence in (None, message["sequence"])
             ):
-                return reply
+                return message
         return None
 
     def send_once(self, purpose: str, timeout_seconds: float = 1, **fields: Any) -> Message | None:

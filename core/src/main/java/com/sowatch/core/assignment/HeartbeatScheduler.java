@@ -11,6 +11,7 @@ import com.sowatch.core.lease.Leases;
 import com.sowatch.core.lease.SlotAccounts;
 import com.sowatch.core.member.Holdings;
 import com.sowatch.core.member.Members;
+import com.sowatch.core.member.Sessions;
 import com.sowatch.core.member.Supplies;
 import com.sowatch.core.ranking.Ranker;
 import com.sowatch.core.reachability.Paths;
@@ -70,6 +71,7 @@ public final class HeartbeatScheduler {
   private static final int MAX_STANDBY_DELAY_MS = 4_000;
 
   private final Members members;
+  private final Sessions sessions;
   private final Holdings holdings;
   private final Supplies supplies;
   private final Paths paths;
@@ -88,6 +90,7 @@ public final class HeartbeatScheduler {
   public HeartbeatScheduler(
       MemberTables tables, Ranker ranker, ServerIndex servers, RandomGenerator random) {
     members = tables.members;
+    sessions = tables.sessions;
     holdings = tables.holdings;
     supplies = tables.supplies;
     paths = tables.paths;
@@ -134,6 +137,10 @@ public final class HeartbeatScheduler {
         longMs = (isSource ? sourceSpreader : viewerSpreader).takeIntervalMs(nowMs);
       }
       intervalMs = Math.max(intervalMs, longMs + (longMs > SOURCE_INTERVAL_MS ? 4 : 1) * jitterMs);
+    } else if (isSettled && !isSource && isReturning(member, exchange)) {
+      // No hint can reach it until it has echoed this leader's stamp.
+      int longMs = findLongIntervalMs(member, false, demand, nowMs);
+      intervalMs = Math.max(intervalMs, Math.min(longMs, IDLE_INTERVAL_MS) + jitterMs);
     } else if (isSettled && !isSource) {
       intervalMs = Math.max(intervalMs, findIdleMs(member, demand, nowMs));
     }
@@ -153,6 +160,13 @@ public final class HeartbeatScheduler {
       }
     }
     return new Schedule(intervalMs, returnDelayMs);
+  }
+
+  /** Returns whether a viewer that would accept hints comes from an earlier leader or an outage. */
+  private boolean isReturning(int viewer, Exchange exchange) {
+    return exchange.hasCapability(Capabilities.HINTS)
+        && exchange.echo().term() != 0
+        && sessions.getSender(viewer).usesDatagrams();
   }
 
   /**
@@ -217,15 +231,15 @@ public final class HeartbeatScheduler {
       // Peers come within reach as their ranges grow, which starts no search.
       return ranker.isInLockstep() ? 0 : Long.MAX_VALUE;
     }
+    if (!availability.isListable(source, nowMs)) {
+      // After an election, the source has not been heard yet.
+      return leases.isRetired(lease) ? Long.MAX_VALUE : SOURCE_INTERVAL_MS;
+    }
     if (leases.isRetired(lease) || leases.isBridge(lease)) {
       // Only an exchange frees the slot.
       return leases.isOnRelay(lease) || claims.wasClaimed(source) || ranker.isContended(source)
           ? 0
           : Long.MAX_VALUE;
-    }
-    if (!availability.isListable(source, nowMs)) {
-      // After an election, the source has not been heard yet.
-      return SOURCE_INTERVAL_MS;
     }
     return leases.isForPlayback(lease) ? findCoveredMs(source, demand) : Long.MAX_VALUE;
   }

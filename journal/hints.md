@@ -1,0 +1,3 @@
+# Hints in place of polling
+
+(Results follow.)
