@@ -20,7 +20,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats a {@link ShardRecorder}'s calls on a shard alone, and measures what they cost. */
+/** Repeats a {@link ShardRecorder}'s calls on a shard alone, and measures their CPU time. */
 final class ShardReplay {
   /** What the calls have cost since the last reset. */
   static final class Cost {
@@ -104,9 +104,9 @@ final class ShardReplay {
         case EXCHANGE -> queueExchange();
         case WAKE -> getShard().forwardWake(new WakeRequest(trace.getLong(), 0, trace.getInt()));
         case TAKE_LOAD -> {
-          long startNs = System.nanoTime();
+          long startNs = THREADS.getCurrentThreadCpuTime();
           getShard().takeLoad(nowMs);
-          cost.tickNs += System.nanoTime() - startNs;
+          cost.tickNs += THREADS.getCurrentThreadCpuTime() - startNs;
         }
         case TICK -> {
           commitBatch(cost);
@@ -130,12 +130,12 @@ final class ShardReplay {
 
   private void handleExchanges(Cost cost) {
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
-    long startNs = System.nanoTime();
+    long startNs = THREADS.getCurrentThreadCpuTime();
     getShard().prefetchMembers(peerIds, queuedCount);
     for (int i = 0; i < queuedCount; i++) {
       replies[i] = getShard().handleExchange(senders[i], exchanges[i], pacesMs[i], timesMs[i]);
     }
-    cost.exchangeNs += System.nanoTime() - startNs;
+    cost.exchangeNs += THREADS.getCurrentThreadCpuTime() - startNs;
     cost.allocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
     cost.exchangeCount += queuedCount;
     for (int i = 0; i < queuedCount; i++) {
@@ -150,16 +150,16 @@ final class ShardReplay {
 
   private void commitBatch(Cost cost) {
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
-    long startNs = System.nanoTime();
+    long startNs = THREADS.getCurrentThreadCpuTime();
     getShard().tick(nowMs);
     getShard().takeWakeRequests();
     Batch batch = getShard().sealBatch();
-    long sealedNs = System.nanoTime();
+    long sealedNs = THREADS.getCurrentThreadCpuTime();
     cost.tickNs += sealedNs - startNs;
     cost.allocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
     if (batch != null) {
       table.apply(batch.records());
-      cost.applyNs += System.nanoTime() - sealedNs;
+      cost.applyNs += THREADS.getCurrentThreadCpuTime() - sealedNs;
       cost.loggedBytes += batch.records().length;
       digest.addRecords(batch.records());
       batch.notices().forEach(digest::addMessage);
