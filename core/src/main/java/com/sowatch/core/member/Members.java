@@ -12,6 +12,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The peers and servers that a leader knows. A member is the index of a row, whose other columns
@@ -24,6 +25,8 @@ public final class Members {
 
   /** Viewers cannot take these last indexes. */
   private static final int SERVER_RESERVE = 1 << 20;
+
+  private static final int RESERVED_BATCH_COUNT = 128;
 
   public static final int NO_TITLE = -1;
 
@@ -38,9 +41,15 @@ public final class Members {
   private final Rows rows;
   private final HashIndex membersById;
 
+  /** By member, during {@link #reserveMembers}. */
+  private long @Nullable [] reservedIds;
+
   public Members(Rows rows, int expectedCount) {
     this.rows = rows;
-    membersById = new HashIndex(expectedCount, member -> rows.get((int) member, PEER_ID));
+    membersById =
+        new HashIndex(
+            expectedCount,
+            member -> reservedIds == null ? getPeerId((int) member) : reservedIds[(int) member]);
   }
 
   public int getCount() {
@@ -57,22 +66,64 @@ public final class Members {
     return (int) membersById.findLocation(peerId);
   }
 
-  /** Brings the slot of {@code peerId} into the cache, for {@link #guessMember}. */
-  public long touchSlot(long peerId) {
-    return membersById.touchSlot(peerId);
-  }
-
-  /** As {@link #findMember}, for prefetching: it reads no row, and is rarely wrong. */
-  public int guessMember(long peerId) {
-    return (int) membersById.guessLocation(peerId);
+  /**
+   * Looks up the first {@code count} ids together, for prefetching. It reads no row, so a
+   * result may be another member. Returns how many it has stored in {@code results}.
+   */
+  public int guessMembers(long[] peerIds, int count, int[] results) {
+    for (int i = 0; i < count; i++) {
+      results[i] = (int) membersById.touchSlot(peerIds[i]);
+    }
+    int foundCount = 0;
+    for (int i = 0; i < count; i++) {
+      results[foundCount] = (int) membersById.guessLocation(peerIds[i]);
+      foundCount += results[foundCount] == NONE ? 0 : 1;
+    }
+    return foundCount;
   }
 
   /** {@code peerId} must be new. */
   public int addMember(long peerId) {
+    int member = addReservedMember(peerId);
+    membersById.putLocation(peerId, member);
+    return member;
+  }
+
+  /**
+   * Returns the member of each of the first {@code count} ids, in a table that has none yet. New
+   * ids are numbered in order. Call {@link #addReservedMember} for each before any other method.
+   */
+  public int[] reserveMembers(long[] peerIds, int count) {
+    long[] ids = new long[count + 1];
+    reservedIds = ids;
+    int[] results = new int[count];
+    for (int start = 0; start < count; start += RESERVED_BATCH_COUNT) {
+      int end = Math.min(count, start + RESERVED_BATCH_COUNT);
+      // The first two loops only let the cache misses overlap.
+      for (int i = start; i < end; i++) {
+        results[i] = (int) membersById.touchSlot(peerIds[i]);
+      }
+      for (int i = start; i < end; i++) {
+        results[i] = (int) ids[(int) membersById.guessLocation(peerIds[i])];
+      }
+      for (int i = start; i < end; i++) {
+        results[i] = findMember(peerIds[i]);
+        if (results[i] == NONE) {
+          results[i] = getCount() + 1;
+          ids[results[i]] = peerIds[i];
+          membersById.putLocation(peerIds[i], results[i]);
+        }
+      }
+    }
+    reservedIds = null;
+    return results;
+  }
+
+  /** Adds the row of the next id that {@link #reserveMembers} has numbered. */
+  public int addReservedMember(long peerId) {
     int member = Objects.checkIndex(rows.addRow(), MAX_COUNT + 2);
     rows.set(member, PEER_ID, peerId);
     rows.set(member, HAS_ID, true);
-    membersById.putLocation(peerId, member);
     return member;
   }
 

@@ -50,13 +50,13 @@ public final class FailureRecords {
     return value.remaining() % 2 == 1;
   }
 
-  /** The id is stored inverted. */
-  public static long readPeerId(ByteBuffer value) {
-    return ~value.getLong();
+  /** Consumes nothing. The id is stored inverted. */
+  public static long getPeerId(ByteBuffer value) {
+    return ~value.getLong(value.position());
   }
 
-  /** Reads what follows the peer's id in the record. */
   public void loadRecord(int peer, ByteBuffer value, long nowMs) {
+    value.getLong();
     rows.set(peer, REFRESH_MS, nowMs);
     reputations.setReputation(peer, Reputation.decode(value, nowMs));
     failedPairs.decodePairs(peer, value, nowMs);

@@ -46,7 +46,7 @@ final class BatchLookup {
   }
 
   void prefetchMembers(long[] peerIds, int idCount) {
-    int count = findSenders(peerIds, Math.min(idCount, MAX_COUNT));
+    int count = members.guessMembers(peerIds, Math.min(idCount, MAX_COUNT), senders);
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += rows.touchRow(senders[i]) + (tables.sessions.findSender(senders[i]) == null ? 0 : 1);
@@ -72,21 +72,6 @@ final class BatchLookup {
       sum += holdings.touchRanges(sources[i]) + locator.touchCost(sources[i], viewers[i]);
     }
     checksum += sum;
-  }
-
-  /** Returns the number of {@link #senders} that are members. */
-  private int findSenders(long[] peerIds, int idCount) {
-    long sum = 0;
-    for (int i = 0; i < idCount; i++) {
-      sum += members.touchSlot(peerIds[i]);
-    }
-    checksum += sum;
-    int count = 0;
-    for (int i = 0; i < idCount; i++) {
-      senders[count] = members.guessMember(peerIds[i]);
-      count += senders[count] == NONE ? 0 : 1;
-    }
-    return count;
   }
 
   private long touchSender(int member) {
