@@ -343,8 +343,11 @@ final class LeaseSelector {
                     : RelaySearch.getPrice(ranker.isCostly(alternative)))
                 - score
                 - (isRelayed(lease) ? RelaySearch.getPrice(ranker.isCostly(source)) : 0);
-    float margin = SWITCH_MARGIN + (alternative == NONE ? 0 : windows.priceWindow(alternative));
-    int better = loss < claims.getBid(lease, nowMs) - margin ? grantLease(alternative) : NONE;
+    float bid = claims.getBid(lease, nowMs);
+    // The first test spares most refreshes the window's price.
+    boolean isBetter =
+        loss < bid - SWITCH_MARGIN && loss < bid - (SWITCH_MARGIN + windows.priceWindow(alternative));
+    int better = isBetter ? grantLease(alternative) : NONE;
     if (better != NONE) {
       return better;
     }

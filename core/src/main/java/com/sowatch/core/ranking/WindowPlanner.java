@@ -242,7 +242,7 @@ public final class WindowPlanner {
 
   /** Returns what the sought window costs on {@code source}; infinity if it has no room. */
   public float priceWindow(int source) {
-    LeaseWindow window = findWindow(source);
+    LeaseWindow window = findWindow(source, startMs == 0);
     if (window == null) {
       return Float.POSITIVE_INFINITY;
     }
@@ -255,29 +255,38 @@ public final class WindowPlanner {
 
   /** Returns the best free window of {@code source} for what is sought, or null. */
   public @Nullable LeaseWindow findWindow(int source) {
+    return findWindow(source, true);
+  }
+
+  /**
+   * Without {@code isPositioned}, returns any window of the best one's size and timeliness, which
+   * spares reading the source's leases.
+   */
+  private @Nullable LeaseWindow findWindow(int source, boolean isPositioned) {
     long freeCells =
         slots.findFreeCells(source)
             & (relay == NONE ? -1L : relayWindows.findFreeCells(source, relay));
     boolean isWholeOnly = isJustAhead(source);
-    int cellCount = countCells(source, requestedCount);
+    int transferMs = findTransferMs(source);
+    int cellCount = countTransferCells(transferMs, requestedCount);
     if (freeCells == -1L && (cellCount == CELLS_PER_FRAME || isWholeOnly || demand.isUrgent())) {
       return LeaseWindow.WHOLE;
     }
-    if (isWholeOnly || cadence == null || findTransferMs(source) == 0) {
+    if (isWholeOnly || cadence == null || transferMs == 0) {
       return null;
     }
     int freeMs = Math.min(Long.bitCount(freeCells), MAX_WINDOW_CELL_COUNT) * CELL_MS;
-    int maxCount = Math.min(requestedCount, (freeMs - cadence.guardMs()) / findTransferMs(source));
+    int maxCount = Math.min(requestedCount, (freeMs - cadence.guardMs()) / transferMs);
     long timelyCells = findTimelyCells(source);
     // Steps grow with the count, which only tiny pieces make large.
     for (int count = maxCount; count >= minCount; count -= 1 + count / 8) {
-      cellCount = countCells(source, count);
+      cellCount = countTransferCells(transferMs, count);
       long firstCells = Windows.findRuns(freeCells, cellCount);
       if (isStartRequired || (firstCells & timelyCells) != 0) {
         firstCells &= timelyCells;
       }
       if (firstCells != 0) {
-        return openNow(positionWindow(source, firstCells, cellCount), source, freeCells);
+        return isPositioned ? openNow(positionWindow(source, firstCells, cellCount), source, freeCells) : Windows.getWindow(Long.numberOfTrailingZeros(firstCells), cellCount);
       }
     }
     return null;

@@ -7,19 +7,23 @@ import java.util.Arrays;
 
 /** Records whose values have one length, without gaps. A cell has the key and then the value. */
 final class CellArray {
-  private static final int PAGE_BITS = 6;
+  private static final int PAGE_BITS = 9;
   private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
   private static final byte[] NO_PAGE = {};
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final int cellBytes;
-  private byte[][] pages = {};
-  private int pageCount;
+  
+  /** The first page starts short, and grows. */
+  private byte[][] pages;
+
+  private int pageCount = 1;
   private int size;
 
   CellArray(int valueLength) {
     cellBytes = Long.BYTES + valueLength;
+    pages = new byte[][] {new byte[cellBytes]};
   }
 
   int getSize() {
@@ -43,9 +47,11 @@ final class CellArray {
   int addCell(long key) {
     if (size == pageCount << PAGE_BITS) {
       if (pageCount == pages.length) {
-        pages = Arrays.copyOf(pages, 2 * pageCount + 1);
+        pages = Arrays.copyOf(pages, 2 * pageCount);
       }
       pages[pageCount++] = new byte[cellBytes << PAGE_BITS];
+    } else if (getOffset(size) == getPage(size).length) {
+      pages[0] = Arrays.copyOf(pages[0], 2 * pages[0].length);
     }
     LONGS.set(getPage(size), getOffset(size), key);
     return size++;
