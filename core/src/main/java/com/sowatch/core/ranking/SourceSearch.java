@@ -75,6 +75,11 @@ public final class SourceSearch {
     }
 
     @Override
+    public int touchGroup(int group) {
+      return ranker.touchGroup(group);
+    }
+
+    @Override
     public float getScoreLimit() {
       return bestScore;
     }
@@ -96,6 +101,11 @@ public final class SourceSearch {
       return cost
           + Ranker.scoreLead(endPiece - firstPiece)
           + RelaySearch.getPrice(cost > Ranker.COSTLY_SCORE);
+    }
+
+    @Override
+    public int touchGroup(int group) {
+      return ranker.touchGroup(group);
     }
 
     @Override

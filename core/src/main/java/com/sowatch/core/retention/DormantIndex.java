@@ -166,8 +166,13 @@ final class DormantIndex implements HolderIndex.Visitor {
                 / (HALF_WEIGHT_PIECE_COUNT + (float) (endPiece - piece));
   }
 
-  @Override
-  public float getScoreLimit() {
+    @Override
+    public int touchGroup(int group) {
+      return ranker.touchGroup(group);
+    }
+
+    @Override
+    public float getScoreLimit() {
     return bestScore;
   }
 
