@@ -101,15 +101,9 @@ public final class Rows {
 
   /** Reads every cache line of the row. Reads of many rows in one loop overlap their misses. */
   public int touchRow(int row) {
-    return touchCells(row, cellCount);
-  }
-
-  /** The same for at most the row's first {@code maxCount} cells. */
-  public int touchCells(int row, int maxCount) {
-    int count = Math.min(maxCount, cellCount);
     int[] page = getPage(row);
-    int sum = page[getStart(row) + count - 1];
-    for (int offset = 0; offset < count; offset += CELLS_PER_CACHE_LINE) {
+    int sum = page[getStart(row) + cellCount - 1];
+    for (int offset = 0; offset < cellCount; offset += CELLS_PER_CACHE_LINE) {
       sum += page[getStart(row) + offset];
     }
     return sum;

@@ -82,16 +82,6 @@ public final class UpgradeCandidates {
     storeDemand(index * DEMAND_LENGTH, demand);
   }
 
-  /** Brings this object into the cache. */
-  public int touchTable() {
-    return count;
-  }
-
-  /** Brings what {@link #putViewer} and {@link #removeViewer} first read into the cache. */
-  public long touchEntry(int viewer) {
-    return viewers[Math.min(rows.get(viewer, INDEX), keys.length - 1) * VIEWER_LENGTH];
-  }
-
   public void removeViewer(int viewer) {
     int index = findIndex(viewer);
     if (index >= 0) {

@@ -6,7 +6,6 @@ import com.sowatch.core.flat.IntColumn;
 import com.sowatch.core.flat.ListColumn;
 import com.sowatch.core.flat.RowLayout;
 import com.sowatch.core.flat.Rows;
-import com.sowatch.core.member.MemberLayout;
 import com.sowatch.core.member.PieceRanges;
 import com.sowatch.core.routing.LocalityKey;
 import com.sowatch.protocol.Cadence;
@@ -38,11 +37,6 @@ public final class HolderIndex {
 
     /** Returns a score of at least 0 for a range of a holder in {@code group}. */
     default float scoreRange(int group, int endPiece) {
-      return 0;
-    }
-
-    /** Brings what {@link #scoreRange} will read into the cache. */
-    default int touchGroup(int group) {
       return 0;
     }
 
@@ -92,10 +86,6 @@ public final class HolderIndex {
   private long[] candidates = new long[MAX_LEAF_SIZE];
   private int scannedCount;
   private boolean hasCandidate;
-
-  /** Stored so that the compiler keeps the reads that fill the cache. */
-  @SuppressWarnings("unused")
-  private long checksum;
 
   /**
    * Creates an empty forest.
@@ -191,21 +181,11 @@ public final class HolderIndex {
     return memberRows.touchList(holder, positions);
   }
 
-  /** Brings the leaf of the holder's last range into the cache. */
-  int touchLeaf(int holder) {
-    long position = findLastPosition(holder);
-    return position == 0 ? 0 : nodes.touchRow(getLeaf(position));
-  }
-
-  /** The same for that range's span. */
+  /** Brings the span of the holder's last range into the cache. */
   long touchSpan(int holder) {
-    long position = findLastPosition(holder);
-    return position == 0 ? 0 : nodes.get(getLeaf(position), SPANS, getSlot(position));
-  }
-
-  private long findLastPosition(int holder) {
     int count = getRangeCount(holder);
-    return count == 0 ? 0 : memberRows.get(holder, positions, count - 1);
+    long position = count == 0 ? 0 : memberRows.get(holder, positions, count - 1);
+    return position == 0 ? 0 : nodes.get(getLeaf(position), SPANS, getSlot(position));
   }
 
   /** Visits the ranges nearest to {@code key} that cover {@code firstPiece} to {@code endPiece}. */
@@ -308,32 +288,18 @@ public final class HolderIndex {
     int minStart = Limits.MAX_PIECE_COUNT;
     int maxEnd = 0;
     int count = 0;
-    // Without a branch, since whether a range covers the pieces is unpredictable.
     for (int slot = 0; slot < size; slot++) {
       long span = spans[offset + slot];
       int start = LeafEntries.getStart(span);
       int end = LeafEntries.getEnd(span);
       minStart = Math.min(minStart, start);
       maxEnd = Math.max(maxEnd, end);
-      candidates[count] = slot;
-      count += ~((firstPiece - start) | (end - endPiece)) >>> (Integer.SIZE - 1);
-    }
-    long[] owners = nodes.getArray(leaf, OWNERS);
-    int ownersOffset = nodes.getOffset(leaf, OWNERS);
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      int slot = (int) candidates[i];
-      sum += visitor.touchGroup(LeafEntries.getGroup(spans[offset + slot]));
-      sum += owners[ownersOffset + slot];
-    }
-    checksum = sum;
-    for (int i = 0; i < count; i++) {
-      int slot = (int) candidates[i];
-      long span = spans[offset + slot];
-      float score = visitor.scoreRange(LeafEntries.getGroup(span), LeafEntries.getEnd(span));
-      candidates[i] =
-          (long) Float.floatToRawIntBits(score) << Integer.SIZE
-              | (slot < rotation ? slot + size : slot);
+      if (start <= firstPiece && end >= endPiece) {
+        float score = visitor.scoreRange(LeafEntries.getGroup(span), end);
+        candidates[count++] =
+            (long) Float.floatToRawIntBits(score) << Integer.SIZE
+                | (slot < rotation ? slot + size : slot);
+      }
     }
     nodes.set(leaf, MIN_START, minStart);
     nodes.set(leaf, MAX_END, maxEnd);
@@ -350,11 +316,8 @@ public final class HolderIndex {
         hasCandidate |= limit < Float.POSITIVE_INFINITY;
         return;
       }
-      int size = getSize(leaf);
-      int slot = (int) candidate < size ? (int) candidate : (int) candidate - size;
-      int holder = LeafEntries.getHolder(nodes.get(leaf, OWNERS, slot));
-      checksum = memberRows.touchCells(holder, MemberLayout.RANKED_CELL_COUNT);
-      hasCandidate = visitor.visitRange(holder, score);
+      long owner = nodes.get(leaf, OWNERS, (int) candidate % getSize(leaf));
+      hasCandidate = visitor.visitRange(LeafEntries.getHolder(owner), score);
     }
   }
 

@@ -229,10 +229,6 @@ public final class SwarmRegistry {
     return holders.touchPositions(peer);
   }
 
-  public int touchNode(int peer) {
-    return holders.touchLeaf(peer);
-  }
-
   /** Brings the leaf entry into the cache that the peer's next heartbeat probably changes. */
   public long touchEntry(int peer) {
     return holders.touchSpan(peer);

@@ -15,12 +15,6 @@ public final class MemberLayout {
   /** The same for the number of a peer's ranges. Earlier releases stored up to 65,536. */
   public static final int RANGE_COUNT_BITS = 17;
 
-  /** The leading cells, into the segment of paths, from which a search reads a candidate. */
-  public static final int RANKED_CELL_COUNT = 50;
-
-  /** The leading cells, through the sessions, that a list reads of a source. */
-  public static final int SOURCE_CELL_COUNT = 88;
-
   public static final RowLayout.Segment MEMBERS = ROW.addSegment(3);
   public static final RowLayout.Segment LOCATOR = ROW.addSegment(1);
   public static final RowLayout.Segment REPUTATIONS = ROW.addSegment(1);
@@ -30,8 +24,6 @@ public final class MemberLayout {
   public static final RowLayout.Segment SLOT_ACCOUNTS = ROW.addSegment(11);
   public static final RowLayout.Segment SWARM_REGISTRY = ROW.addSegment(4);
   public static final RowLayout.Segment HOLDINGS = ROW.addSegment(6);
-  public static final RowLayout.Segment LEASES = ROW.addSegment(1);
-  public static final RowLayout.Segment LEASE_HISTORIES = ROW.addSegment(2);
   public static final RowLayout.Segment RELAYS = ROW.addSegment(1);
   public static final RowLayout.Segment RELAY_INDEX = ROW.addSegment(2);
   public static final RowLayout.Segment PATHS = ROW.addSegment(22);
@@ -43,8 +35,10 @@ public final class MemberLayout {
   public static final RowLayout.Segment HINT_QUEUE = ROW.addSegment(1);
   public static final RowLayout.Segment UPGRADE_CANDIDATES = ROW.addSegment(1);
   public static final RowLayout.Segment LARGE_RECORD_LIMITER = ROW.addSegment(1);
+  public static final RowLayout.Segment LEASES = ROW.addSegment(1);
   public static final RowLayout.Segment ENDPOINT_LEDGER = ROW.addSegment(2);
   public static final RowLayout.Segment FAILURE_RECORDS = ROW.addSegment(1);
+  public static final RowLayout.Segment LEASE_HISTORIES = ROW.addSegment(2);
   public static final RowLayout.Segment NOTICE_ISSUER = ROW.addSegment(2);
   public static final RowLayout.Segment PLAYBACKS = ROW.addSegment(8);
   public static final RowLayout.Segment CACHE_SERVICE = ROW.addSegment(2);

@@ -75,11 +75,6 @@ public final class SourceSearch {
     }
 
     @Override
-    public int touchGroup(int group) {
-      return ranker.touchGroup(group);
-    }
-
-    @Override
     public float getScoreLimit() {
       return bestScore;
     }
@@ -101,11 +96,6 @@ public final class SourceSearch {
       return cost
           + Ranker.scoreLead(endPiece - firstPiece)
           + RelaySearch.getPrice(cost > Ranker.COSTLY_SCORE);
-    }
-
-    @Override
-    public int touchGroup(int group) {
-      return ranker.touchGroup(group);
     }
 
     @Override

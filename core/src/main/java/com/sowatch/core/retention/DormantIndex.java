@@ -166,13 +166,8 @@ final class DormantIndex implements HolderIndex.Visitor {
                 / (HALF_WEIGHT_PIECE_COUNT + (float) (endPiece - piece));
   }
 
-    @Override
-    public int touchGroup(int group) {
-      return ranker.touchGroup(group);
-    }
-
-    @Override
-    public float getScoreLimit() {
+  @Override
+  public float getScoreLimit() {
     return bestScore;
   }
 
