@@ -1,43 +1,40 @@
 package com.sowatch.core.flat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.List;
 import org.agrona.collections.IntArrayList;
 
 /**
- * Allocates blocks of longs. A small block is part of a shared page, and is reused by a later one
- * of its capacity. A large one is a page of its own, which the collector reclaims.
+ * Allocates blocks of longs. A small block is part of one shared array, and is reused by a later
+ * one of its capacity. A large one is an array of its own, which the collector reclaims.
+ *
+ * <p>The handle of a small block is its offset, and that of a large one the complement of its
+ * index.
  */
 final class BlockPool {
-  /** A handle is the page's index, and then the offset in this many bits. */
-  private static final int OFFSET_BITS = 10;
-
-  private static final int PAGE_LENGTH = 1 << OFFSET_BITS;
   private static final int MAX_SMALL_CAPACITY = 64;
-  private static final long[] NO_PAGE = {};
+  private static final long[] NO_ELEMENTS = {};
 
-  /** The handle of an empty block. Its page is {@link #NO_PAGE}. */
+  /** The handle of an empty block. No other has the first element. */
   private static final int EMPTY = 0;
 
   /** By capacity. The first element of a free block is the handle of the next. */
   private final int[] firstFreeBlocks = new int[MAX_SMALL_CAPACITY + 1];
 
-  private final IntArrayList freePageIndexes = new IntArrayList();
-  private long[][] pages = {NO_PAGE};
-  private int pageCount = 1;
-
-  // The rest of the latest shared page.
-  private int unusedBlock;
-  private int unusedLength;
-
+  private final List<long[]> largeBlocks = new ArrayList<>();
+  private final IntArrayList freeLargeIndexes = new IntArrayList();
+  private long[] elements = NO_ELEMENTS;
+  private int usedLength = EMPTY + 1;
   private long freeLength;
 
-  long[] getPage(int block) {
-    return pages[block >>> OFFSET_BITS];
+  /** The result is valid until the next {@link #resizeBlock}. */
+  long[] getArray(int block) {
+    return block < 0 ? largeBlocks.get(~block) : elements;
   }
 
   static int getOffset(int block) {
-    return block & (PAGE_LENGTH - 1);
+    return Math.max(0, block);
   }
 
   long getFreeBytes() {
@@ -48,59 +45,53 @@ final class BlockPool {
   int resizeBlock(int block, int oldLength, int length) {
     int result = block;
     if (computeCapacity(length) != computeCapacity(oldLength)) {
-      result = allocateBlock(computeCapacity(length));
+      result = length == 0 ? EMPTY : allocateBlock(computeCapacity(length));
       System.arraycopy(
-          getPage(block),
+          getArray(block),
           getOffset(block),
-          getPage(result),
+          getArray(result),
           getOffset(result),
           Math.min(oldLength, length));
       releaseBlock(block, computeCapacity(oldLength));
     }
     for (int i = oldLength; i < length; i++) {
-      getPage(result)[getOffset(result) + i] = 0;
+      getArray(result)[getOffset(result) + i] = 0;
     }
     return result;
   }
 
   private int allocateBlock(int capacity) {
-    if (capacity == 0 || capacity > MAX_SMALL_CAPACITY) {
-      return capacity == 0 ? EMPTY : addPage(capacity);
+    if (capacity > MAX_SMALL_CAPACITY) {
+      if (freeLargeIndexes.isEmpty()) {
+        freeLargeIndexes.pushInt(largeBlocks.size());
+        largeBlocks.add(NO_ELEMENTS);
+      }
+      int index = freeLargeIndexes.popInt();
+      largeBlocks.set(index, new long[capacity]);
+      return ~index;
     }
     int block = firstFreeBlocks[capacity];
     if (block != EMPTY) {
-      firstFreeBlocks[capacity] = (int) getPage(block)[getOffset(block)];
+      firstFreeBlocks[capacity] = (int) elements[block];
       freeLength -= capacity;
       return block;
     }
-    if (unusedLength < capacity) {
-      unusedBlock = addPage(PAGE_LENGTH);
-      unusedLength = PAGE_LENGTH;
+    usedLength = Math.addExact(usedLength, capacity);
+    if (usedLength > elements.length) {
+      elements = Arrays.copyOf(elements, Rows.addSlack(usedLength));
     }
-    unusedLength -= capacity;
-    unusedBlock += capacity;
-    return unusedBlock - capacity;
+    return usedLength - capacity;
   }
 
   private void releaseBlock(int block, int capacity) {
-    if (capacity > MAX_SMALL_CAPACITY) {
-      pages[block >>> OFFSET_BITS] = NO_PAGE;
-      freePageIndexes.pushInt(block >>> OFFSET_BITS);
-    } else if (capacity > 0) {
-      getPage(block)[getOffset(block)] = firstFreeBlocks[capacity];
+    if (block < 0) {
+      largeBlocks.set(~block, NO_ELEMENTS);
+      freeLargeIndexes.pushInt(~block);
+    } else if (block != EMPTY) {
+      elements[block] = firstFreeBlocks[capacity];
       firstFreeBlocks[capacity] = block;
       freeLength += capacity;
     }
-  }
-
-  private int addPage(int length) {
-    int index = freePageIndexes.isEmpty() ? pageCount++ : freePageIndexes.popInt();
-    Objects.checkIndex(index, 1 << (Integer.SIZE - OFFSET_BITS));
-    if (index == pages.length) {
-      pages = Arrays.copyOf(pages, 2 * index);
-    }
-    pages[index] = new long[length];
-    return index << OFFSET_BITS;
   }
 
   /** Rounds up to 1, 2, 3, 4, 6, 8, 12, 16, 24 and so on. */

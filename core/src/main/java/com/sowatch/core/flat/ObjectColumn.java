@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An object that most rows have. */
 public final class ObjectColumn<T> {
-  private @Nullable Object[][] pages = {};
+  private @Nullable Object[] values = {};
 
   public ObjectColumn(Rows rows) {
     rows.addRemovalListener(row -> set(row, null));
@@ -13,15 +13,13 @@ public final class ObjectColumn<T> {
 
   @SuppressWarnings("unchecked")
   public @Nullable T get(int row) {
-    int pageIndex = row >>> Rows.PAGE_BITS;
-    return pageIndex < pages.length ? (T) pages[pageIndex][row & Rows.PAGE_MASK] : null;
+    return row < values.length ? (T) values[row] : null;
   }
 
   public void set(int row, @Nullable T value) {
-    while (row >>> Rows.PAGE_BITS >= pages.length) {
-      pages = Arrays.copyOf(pages, pages.length + 1);
-      pages[pages.length - 1] = new Object[1 << Rows.PAGE_BITS];
+    if (row >= values.length) {
+      values = Arrays.copyOf(values, Rows.addSlack(row));
     }
-    pages[row >>> Rows.PAGE_BITS][row & Rows.PAGE_MASK] = value;
+    values[row] = value;
   }
 }

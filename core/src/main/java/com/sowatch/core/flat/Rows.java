@@ -8,8 +8,7 @@ import java.util.function.IntConsumer;
 import org.agrona.collections.IntArrayList;
 
 /**
- * A table whose rows are consecutive cells of int arrays, addressed by index. It grows by pages, so
- * it never copies its rows. Not thread-safe.
+ * A table whose rows are consecutive cells of one int array, addressed by index. Not thread-safe.
  *
  * <p>The index of a removed row is used again. Whatever may outlive a row therefore keeps a {@link
  * #getReference reference}, which includes the row's generation.
@@ -24,9 +23,6 @@ public final class Rows {
   /** About 12 days. A more distant time may be stored as a nearer one that is still beyond this. */
   public static final long TIME_RANGE_MS = 1L << 30;
 
-  static final int PAGE_BITS = 10;
-  static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
-
   private static final int CELLS_PER_CACHE_LINE = 16;
   private static final long MAX_STORED_TIME = 0xffff_ffffL;
 
@@ -35,7 +31,7 @@ public final class Rows {
   private final BlockPool blocks = new BlockPool();
   private final IntArrayList freeRows = new IntArrayList();
   private final List<IntConsumer> removalListeners = new ArrayList<>();
-  private int[][] pages = {};
+  private int[] cells = {};
   private int[] generations = {};
   private int endRow = NONE + 1;
 
@@ -53,14 +49,20 @@ public final class Rows {
     if (!freeRows.isEmpty()) {
       return freeRows.popInt();
     }
-    if (endRow >>> PAGE_BITS == pages.length) {
-      pages = Arrays.copyOf(pages, pages.length + 1);
-      pages[pages.length - 1] = new int[cellCount << PAGE_BITS];
-    }
     if (endRow >= generations.length) {
-      generations = Arrays.copyOf(generations, endRow + endRow / 2 + 1);
+      reserveRows(endRow);
     }
     return endRow++;
+  }
+
+  /** Makes room for {@code count} rows and some more, so that adding them copies none. */
+  public void reserveRows(int count) {
+    if (count >= generations.length) {
+      int capacity = Math.min(addSlack(count), (Integer.MAX_VALUE - Byte.SIZE) / cellCount);
+      Objects.checkIndex(count, capacity);
+      generations = Arrays.copyOf(generations, capacity);
+      cells = Arrays.copyOf(cells, capacity * cellCount);
+    }
   }
 
   public void removeRow(int row) {
@@ -70,7 +72,7 @@ public final class Rows {
     for (int i = 0; i < removalListeners.size(); i++) {
       removalListeners.get(i).accept(row);
     }
-    Arrays.fill(getPage(row), getStart(row), getStart(row) + cellCount, 0);
+    Arrays.fill(cells, getStart(row), getStart(row) + cellCount, 0);
     generations[row]++;
     freeRows.pushInt(row);
   }
@@ -101,10 +103,9 @@ public final class Rows {
 
   /** Reads every cache line of the row. Reads of many rows in one loop overlap their misses. */
   public int touchRow(int row) {
-    int[] page = getPage(row);
-    int sum = page[getStart(row) + cellCount - 1];
+    int sum = cells[getStart(row) + cellCount - 1];
     for (int offset = 0; offset < cellCount; offset += CELLS_PER_CACHE_LINE) {
-      sum += page[getStart(row) + offset];
+      sum += cells[getStart(row) + offset];
     }
     return sum;
   }
@@ -130,7 +131,7 @@ public final class Rows {
   }
 
   public int get(int row, IntColumn column) {
-    int cell = getPage(row)[getStart(row) + column.offset()];
+    int cell = cells[getStart(row) + column.offset()];
     return (cell >>> column.shift() & column.mask()) + column.min();
   }
 
@@ -139,44 +140,40 @@ public final class Rows {
     if ((bits & ~column.mask()) != 0) {
       throw createRangeError(column, value);
     }
-    int[] page = getPage(row);
     int index = getStart(row) + column.offset();
-    page[index] = (page[index] & ~(column.mask() << column.shift())) | bits << column.shift();
+    cells[index] = (cells[index] & ~(column.mask() << column.shift())) | bits << column.shift();
   }
 
   public boolean get(int row, FlagColumn column) {
-    return (getPage(row)[getStart(row) + column.offset()] & column.mask()) != 0;
+    return (cells[getStart(row) + column.offset()] & column.mask()) != 0;
   }
 
   public void set(int row, FlagColumn column, boolean value) {
-    int[] page = getPage(row);
     int index = getStart(row) + column.offset();
-    page[index] = (page[index] & ~column.mask()) | (value ? column.mask() : 0);
+    cells[index] = (cells[index] & ~column.mask()) | (value ? column.mask() : 0);
   }
 
   public long get(int row, LongColumn column) {
-    int[] page = getPage(row);
     int index = getStart(row) + column.offset();
-    return ((long) page[index + 1] << Integer.SIZE | Integer.toUnsignedLong(page[index]))
+    return ((long) cells[index + 1] << Integer.SIZE | Integer.toUnsignedLong(cells[index]))
         ^ column.defaultValue();
   }
 
   public void set(int row, LongColumn column, long value) {
-    int[] page = getPage(row);
     int index = getStart(row) + column.offset();
     long bits = value ^ column.defaultValue();
-    page[index] = (int) bits;
-    page[index + 1] = (int) (bits >>> Integer.SIZE);
+    cells[index] = (int) bits;
+    cells[index + 1] = (int) (bits >>> Integer.SIZE);
   }
 
   public long get(int row, TimeColumn column) {
-    int cell = getPage(row)[getStart(row) + column.offset()];
+    int cell = cells[getStart(row) + column.offset()];
     return cell == 0 ? NEVER : baseMs + Integer.toUnsignedLong(cell);
   }
 
   public void set(int row, TimeColumn column, long timeMs) {
     long cell = Math.min(Math.max(timeMs, baseMs + 1) - baseMs, MAX_STORED_TIME);
-    getPage(row)[getStart(row) + column.offset()] = timeMs == NEVER ? 0 : (int) cell;
+    cells[getStart(row) + column.offset()] = timeMs == NEVER ? 0 : (int) cell;
   }
 
   public int getLength(int row, ListColumn column) {
@@ -193,9 +190,9 @@ public final class Rows {
     getArray(row, column)[getOffset(row, column) + index] = value;
   }
 
-  /** Returns the array that has the list from {@link #getOffset}, until the list is resized. */
+  /** Returns the array that has the list from {@link #getOffset}, until any list is resized. */
   public long[] getArray(int row, ListColumn column) {
-    return blocks.getPage(get(row, column.block()));
+    return blocks.getArray(get(row, column.block()));
   }
 
   public int getOffset(int row, ListColumn column) {
@@ -215,12 +212,13 @@ public final class Rows {
     removalListeners.add(listener);
   }
 
-  private int[] getPage(int row) {
-    return pages[row >>> PAGE_BITS];
+  /** Growth copies the array, so it is rare, but leaves little of the heap unused. */
+  static int addSlack(int length) {
+    return Math.addExact(length, length / 4 + 16);
   }
 
   private int getStart(int row) {
-    return (row & PAGE_MASK) * cellCount;
+    return row * cellCount;
   }
 
   private static IllegalArgumentException createRangeError(IntColumn column, int value) {

@@ -50,6 +50,8 @@ public final class TableLoader {
     table.forEachRecord(ShardTable.Kind.SHARED_ENDPOINT, loader::addDetailId);
     table.forEachRecord(ShardTable.Kind.LEASE, loader::addLeaseIds);
     loader.namedMembers = tables.members.reserveMembers(loader.peerIds, loader.idCount);
+    tables.rows.reserveRows(tables.members.getCount());
+    tables.leases.getRows().reserveRows(table.getRecordCount(ShardTable.Kind.LEASE));
     table.forEachRecord(ShardTable.Kind.SOURCE, loader::loadSource);
     table.forEachRecord(ShardTable.Kind.SHARED_ENDPOINT, loader::loadSourceDetail);
     table.forEachRecord(ShardTable.Kind.LEASE, loader::loadLease);
@@ -125,17 +127,13 @@ public final class TableLoader {
   }
 
   private void prefetchLeaseMembers(int endIndex) {
-    int lastMember = tables.rows.getEndRow() - 1;
-    if (lastMember == NONE) {
-      return;
-    }
     long sum = 0;
     for (int i = nextIndex; i < endIndex; i += 2) {
-      sum += tables.slots.countSpareCells(Math.min(namedMembers[i], lastMember));
-      sum += leases.getFirst(Math.min(namedMembers[i + 1], lastMember));
+      sum += tables.slots.countSpareCells(namedMembers[i]);
+      sum += leases.getFirst(namedMembers[i + 1]);
     }
     for (int i = nextIndex; i < endIndex; i += 2) {
-      sum += tables.slots.touchCounts(Math.min(namedMembers[i], lastMember));
+      sum += tables.slots.touchCounts(namedMembers[i]);
     }
     checksum = sum;
   }
