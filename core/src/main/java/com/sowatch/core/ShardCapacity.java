@@ -9,7 +9,7 @@ public record ShardCapacity(long heapBytes) {
   /** For a shard that shares no tracker's heap, as in a simulation. */
   public static final ShardCapacity UNLIMITED = new ShardCapacity(Long.MAX_VALUE);
 
-  // What a leader and its table take for each, measured and rounded up.
+  // What a leader and its table take for each, with the copy of an array that is growing.
   public static final int MEMBER_BYTES = 1_150;
   public static final int LEASE_BYTES = 240;
   public static final int RANGE_BYTES = 160;

@@ -346,7 +346,8 @@ final class LeaseSelector {
     float bid = claims.getBid(lease, nowMs);
     // The first test spares most refreshes the window's price.
     boolean isBetter =
-        loss < bid - SWITCH_MARGIN && loss < bid - (SWITCH_MARGIN + windows.priceWindow(alternative));
+        loss < bid - SWITCH_MARGIN
+            && loss < bid - (SWITCH_MARGIN + windows.priceWindow(alternative));
     int better = isBetter ? grantLease(alternative) : NONE;
     if (better != NONE) {
       return better;

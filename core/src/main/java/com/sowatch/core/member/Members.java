@@ -67,8 +67,8 @@ public final class Members {
   }
 
   /**
-   * Looks up the first {@code count} ids together, for prefetching. It reads no row, so a
-   * result may be another member. Returns how many it has stored in {@code results}.
+   * Looks up the first {@code count} ids together, for prefetching. It reads no row, so a result
+   * may be another member. Returns how many it has stored in {@code results}.
    */
   public int guessMembers(long[] peerIds, int count, int[] results) {
     for (int i = 0; i < count; i++) {

@@ -286,7 +286,9 @@ public final class WindowPlanner {
         firstCells &= timelyCells;
       }
       if (firstCells != 0) {
-        return isPositioned ? openNow(positionWindow(source, firstCells, cellCount), source, freeCells) : Windows.getWindow(Long.numberOfTrailingZeros(firstCells), cellCount);
+        return isPositioned
+            ? openNow(positionWindow(source, firstCells, cellCount), source, freeCells)
+            : Windows.getWindow(Long.numberOfTrailingZeros(firstCells), cellCount);
       }
     }
     return null;

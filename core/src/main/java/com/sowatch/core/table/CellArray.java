@@ -14,7 +14,7 @@ final class CellArray {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final int cellBytes;
-  
+
   /** The first page starts short, and grows. */
   private byte[][] pages;
 

@@ -47,6 +47,7 @@ final class JitWarmUp {
   private static final int TITLE_COUNT = 8;
   private static final int ROUND_COUNT = 20;
   private static final int ROUNDS_PER_TERM = 10;
+  private static final int LAST_TERM = 50;
   private static final int ROUNDS_PER_REFRESH = 5;
   private static final int BATCH_EXCHANGE_COUNT = 50;
 
@@ -134,6 +135,10 @@ final class JitWarmUp {
         }
       }
       shard = round + 1 == ROUNDS_PER_TERM ? startTerm(2) : shard;
+    }
+    // Filling the tables takes twice as long before it is compiled.
+    for (int term = 3; term < LAST_TERM && canContinue.getAsBoolean(); term++) {
+      startTerm(term);
     }
     return listCount;
   }
