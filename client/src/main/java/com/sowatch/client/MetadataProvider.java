@@ -5,6 +5,8 @@ import com.sowatch.client.transfer.Downloader;
 import com.sowatch.client.transfer.MetadataFetcher;
 import com.sowatch.client.transfer.MetadataRequest;
 import com.sowatch.client.transfer.OriginConnections;
+import com.sowatch.client.transfer.SourceAddress;
+import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
 import io.netty.channel.EventLoop;
@@ -104,6 +106,15 @@ final class MetadataProvider {
       abortFetches();
     }
     return fetch;
+  }
+
+  /** Opens further connections to the server that delivered last. Call it on the event loop. */
+  void openSpareConnections(int count) {
+    ServerAddress server = preference.getServer();
+    if (server != null) {
+      downloader.openSpareConnections(
+          new SourceAddress(server.endpoint(), server.keyFingerprint()), count);
+    }
   }
 
   /** Makes running and later fetches fail. */

@@ -35,8 +35,8 @@ final class TitleChannel implements SeekableByteChannel {
   private volatile @Nullable CompletableFuture<Optional<VerifiedBytes>> pendingRequest;
   private long position;
 
-  /** The position of the last byte read, if it is yet to be reported; else -1. */
-  private volatile long unreportedPosition = -1;
+  /** The position of the last byte read, or -1 before it and while a read waits. */
+  private volatile long lastReadPosition = -1;
 
   private long reportedPosition;
   private long reportedMs;
@@ -75,13 +75,12 @@ final class TitleChannel implements SeekableByteChannel {
 
   private void reportProgress() {
     long nowMs = MonotonicClock.readMs();
+    lastReadPosition = position - 1;
     if (Math.abs(position - reportedPosition) < PROGRESS_BYTES
         && nowMs - reportedMs < PROGRESS_MS) {
-      unreportedPosition = position - 1;
       return;
     }
     openTitle.recordRead(this, position - 1, unreportedBytes.getAndSet(0));
-    unreportedPosition = -1;
     reportedPosition = position;
     reportedMs = nowMs;
   }
@@ -132,16 +131,15 @@ final class TitleChannel implements SeekableByteChannel {
     if (request != null) {
       request.cancel(false);
     }
-    long lastPosition = unreportedPosition;
-    unreportedPosition = -1;
+
     if (wasOpen) {
-      openTitle.recordClose(this, lastPosition, unreportedBytes.getAndSet(0));
+      openTitle.recordClose(this, lastReadPosition, unreportedBytes.getAndSet(0));
     }
   }
 
   private VerifiedBytes loadBytes(long readEndPosition) throws IOException {
     int piece = (int) (position / title.pieceBytes());
-    unreportedPosition = -1;
+    lastReadPosition = -1;
     while (true) {
       CompletableFuture<Optional<VerifiedBytes>> request =
           openTitle.requestBytes(this, position, readEndPosition);

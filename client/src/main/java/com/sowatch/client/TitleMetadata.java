@@ -218,7 +218,12 @@ final class TitleMetadata implements TitleFiles.Index, OriginDownloader.TitleSta
       if (!wasHeaderRefused) {
         opening.completeExceptionally(error);
       }
-    } else if (known.layout().getManifestLength() <= MAX_EAGER_MANIFEST_BYTES) {
+      return;
+    }
+    // A start overlaps requests for hashes and for one or two tracks, so it needs them anyway.
+    provider.eventLoop.execute(
+        () -> provider.openSpareConnections(known.tracks().size() > 1 ? 2 : 1));
+    if (known.layout().getManifestLength() <= MAX_EAGER_MANIFEST_BYTES) {
       requestManifest();
     } else {
       opening.complete(null);

@@ -29,6 +29,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -203,6 +205,10 @@ class ViewerBlockTest extends ViewerFixture {
   private void startBlockServer(boolean isFaulty) throws IOException {
     HttpServer server = MockServers.createServer();
     resources.<AutoCloseable>push(() -> server.stop(0));
+    // Each of the viewer's spare connections blocks a thread until its first request.
+    ExecutorService executor = Executors.newCachedThreadPool();
+    resources.<AutoCloseable>push(executor::shutdownNow);
+    server.setExecutor(executor);
     server.createContext(
         "/v1/titles/5/", call -> sendResource(call, isFaulty ? fault : Fault.NONE));
     server.start();

@@ -21,6 +21,9 @@ final class PieceJob {
 
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** Ending a transfer closes its connection, and a new one takes about this long. */
+  private static final int RECONNECT_MS = 100;
+
   private final Title title;
   private final int piece;
   private State state = State.WAITING;
@@ -42,6 +45,7 @@ final class PieceJob {
   private boolean hasPriority;
 
   private boolean isOnDemand;
+  private boolean isAfterJump;
 
   // What its queue needs of the piece. The range below is the first part of that which is missing.
   private int neededOffset;
@@ -132,6 +136,15 @@ final class PieceJob {
     return isOnDemand;
   }
 
+  /** Its read does not continue an earlier one, so playback probably stands still for it. */
+  void markAsAfterJump() {
+    isAfterJump = true;
+  }
+
+  boolean isAfterJump() {
+    return isAfterJump;
+  }
+
   /** Takes effect with the next {@link #selectRange}. The end may be past that of the piece. */
   void setNeed(int newOffset, long newEndOffset, boolean isNowOnDemand) {
     neededOffset = newOffset;
@@ -166,6 +179,14 @@ final class PieceJob {
       restartAt(firstOffset);
     }
     return true;
+  }
+
+  /** Returns whether its transfer will end sooner than another connection could be opened. */
+  boolean isFinishing(LinkEstimator link) {
+    return attempt != null
+        && isBlockwise
+        && attempt.getRemainingBytes()
+            <= Math.max(Title.BLOCK_BYTES, RECONNECT_MS * link.getCapacityBytesPerMs());
   }
 
   boolean isWholePiece() {

@@ -4,6 +4,9 @@ import com.sowatch.protocol.Track;
 
 /** Reads that advance through one track. They may come from many short-lived channels. */
 final class ReadStream {
+  /** A sequential reader reports its position at least this often. */
+  static final int MAX_UNREPORTED_BYTES = 256 * 1_024;
+
   /** Until the reads have covered this much, they may be a probe, and nothing is prefetched. */
   private static final int MIN_SEQUENTIAL_BYTES = 64 * 1_024;
 
@@ -20,6 +23,9 @@ final class ReadStream {
   boolean isSequential;
 
   long readBytes;
+
+  /** Where the latest read that had to wait will stop; 0 once its reader has closed. */
+  long readEndPosition;
 
   /** The player is expected to go on in this rendition. Only {@link ReadAheadPolicy} writes it. */
   boolean isChosen;
@@ -55,6 +61,11 @@ final class ReadStream {
     piece = newPiece;
     lastReadMs = nowMs;
     isSuspended = false;
+  }
+
+  /** Returns the offset of {@link #position} in its piece. */
+  int getOffset() {
+    return (int) (position % pieceBytes);
   }
 
   void recordWait(long nowMs) {

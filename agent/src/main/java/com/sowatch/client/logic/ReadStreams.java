@@ -54,6 +54,9 @@ final class ReadStreams {
   /** A channel may close after its player has sought, so this revives no stream. */
   void recordClose(long position, long nowMs) {
     ReadStream stream = findStream(position);
+    if (stream != null && position < stream.readEndPosition) {
+      stream.readEndPosition = 0;
+    }
     if (stream != null && !stream.isSuspended && position > stream.position) {
       stream.recordRead(position, nowMs);
     }

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches for any number of readers. Awaited pieces come first, in the order of the reads; then
@@ -38,8 +37,6 @@ final class ReaderQueue extends JobQueue {
    */
   private static final int MIN_ADVANCED_PIECE_DURATION_MS = 2_000;
 
-  private static final int MAX_SUSPENDED_JOB_COUNT = 8;
-
   /** An awaited piece queues this long behind others before it gets a slot of its own. */
   private static final int MAX_QUEUE_MS = 300;
 
@@ -63,8 +60,8 @@ final class ReaderQueue extends JobQueue {
   /** A reader waits this long for another reader's transfer in the same piece, and then ends it. */
   private static final int MAX_SHARED_WAIT_MS = 1_000;
 
-  /** A transfer that lacks only this much is not cancelled, since that closes its connection. */
-  private static final int MAX_FINISHING_BYTES = 2 * Title.BLOCK_BYTES;
+  /** A player's requests follow each other more closely than this while it fills its buffer. */
+  private static final int MIN_IDLE_MS = 1_000;
 
   private final ReadStreams streams;
   private final MemoryCache memory;
@@ -74,12 +71,12 @@ final class ReaderQueue extends JobQueue {
 
   private final int peakFactor;
 
-  /** Oldest first. */
-  private final List<PieceJob> suspendedJobs = new ArrayList<>();
+  private final SuspendedJobs suspendedJobs = new SuspendedJobs();
 
   private int slotCount = 1;
   private int starvedSlotCount;
   private long updatedMs;
+  private long idleMs;
   private long nextStartMs = Long.MIN_VALUE;
   private int steadyIntervalMs;
   private double playbackBytesPerMs;
@@ -122,15 +119,20 @@ final class ReaderQueue extends JobQueue {
 
   /** A reader is blocked at {@code position}, and will read to {@code endPosition}. */
   void awaitBytes(long position, long endPosition, long nowMs) {
-    boolean isNewStream = streams.findStream(position) == null;
+    ReadStream previous = streams.findStream(position);
+    boolean isNewStream = previous == null;
+    boolean isJump =
+        previous == null
+            || Math.abs(position - previous.position) > ReadStream.MAX_UNREPORTED_BYTES;
     ReadStream stream = recordRead(position, nowMs);
     boolean isOnDemand = readAhead.isOnDemand(stream);
+    stream.readEndPosition = endPosition;
     if (!isOnDemand) {
       stream.recordWait(nowMs);
     }
     PieceJob job = findJob(stream.piece);
     job = job == null ? addJob(stream.piece, nowMs, nowMs) : job;
-    int offset = getOffset(stream);
+    int offset = stream.getOffset();
     if (!job.isIdle()
         && memory.canVerifyBlocks(stream.piece)
         && link.estimateTimeMs(job.countBytesBefore(offset))
@@ -143,6 +145,9 @@ final class ReaderQueue extends JobQueue {
           offset,
           offset + (isOnDemand || !stream.isSequential ? readBytes : title.pieceBytes()),
           isOnDemand);
+    }
+    if (isJump) {
+      job.markAsAfterJump();
     }
     if (isNewStream && job.isIdle() && nextStartMs <= nowMs + START_BURST_MS) {
       job.markAsStartPiece();
@@ -163,7 +168,7 @@ final class ReaderQueue extends JobQueue {
     PieceJob job = findJob(piece);
     if (job != null) {
       job.abandonWait();
-      if (job.isOnDemand() && !isFinishing(job)) {
+      if (job.isOnDemand() && !job.isFinishing(link)) {
         suspendJob(job, nowMs);
       }
     }
@@ -188,11 +193,14 @@ final class ReaderQueue extends JobQueue {
     prefetchCount = Math.max(slotCount, sourceCount);
     List<PieceJob> unneededJobs = new ArrayList<>(jobs);
     boolean isReaderBlocked = unneededJobs.removeIf(PieceJob::isAwaited);
+    idleMs = isReaderBlocked ? nowMs + MIN_IDLE_MS : idleMs;
+    nextMs = idleMs > nowMs ? Math.min(nextMs, idleMs) : nextMs;
     int capacity = memory.getCapacity() > 0 ? memory.getCapacity() : inventory.getCapacity();
     for (ReadStream stream : active) {
       if (readAhead.isOnDemand(stream)) {
         stream.nextPiece = isReadToEnd(stream) ? findMissingPiece(stream.piece + 1) : stream.piece;
         stream.endPiece = stream.piece + 1;
+        fetchRestOfRead(stream, unneededJobs, nowMs);
         continue;
       }
       prefetchRestOfPiece(stream, unneededJobs, nowMs);
@@ -211,7 +219,7 @@ final class ReaderQueue extends JobQueue {
     }
     for (PieceJob job : unneededJobs) {
       // A healthy transfer may finish as long as it delays no reader.
-      if ((isReaderBlocked && !isFinishing(job)) || job.needsSource()) {
+      if (((isReaderBlocked || job.isOnDemand()) && !job.isFinishing(link)) || job.needsSource()) {
         suspendJob(job, nowMs);
       }
     }
@@ -245,9 +253,9 @@ final class ReaderQueue extends JobQueue {
   /** An awaited piece takes the slot of a prefetch, which resumes later. */
   @Override
   boolean admitJob(PieceJob job, long nowMs) {
-    if (job.isAwaited() && job.isOnDemand()) {
+    if (job.isOnDemand()) {
       // The player has chosen to overlap its requests, as it would to a web server.
-      return link.getTransferCount() < Limits.MAX_LIST_SIZE;
+      return link.getTransferCount() < Limits.MAX_LIST_SIZE && nowMs >= findAdmissionMs(job);
     }
     if (job.isAwaited()) {
       for (int i = jobs.size() - 1; i >= 0 && link.getTransferCount() >= slotCount; i--) {
@@ -313,7 +321,7 @@ final class ReaderQueue extends JobQueue {
   /** The readers' own pieces are left out, since {@link #updateJobs} decides about those. */
   @Override
   int findPieceToComplete() {
-    if (!jobs.isEmpty()) {
+    if (!jobs.isEmpty() || updatedMs < idleMs) {
       return -1;
     }
     List<ReadStream> active = streams.listActiveStreams();
@@ -404,6 +412,8 @@ final class ReaderQueue extends JobQueue {
     long nextMs = Long.MAX_VALUE;
     for (PieceJob job : jobs) {
       if (job.isOnDemand()) {
+        long admissionMs = findAdmissionMs(job);
+        nextMs = Math.min(nextMs, admissionMs > nowMs ? admissionMs : Long.MAX_VALUE);
         continue;
       }
       if (job.isAwaited()
@@ -426,6 +436,20 @@ final class ReaderQueue extends JobQueue {
     return nextMs;
   }
 
+  /**
+   * On a slow link, a segment that only fills the buffer lets one that playback needs go first. It
+   * ends no later for that, since the link is full either way.
+   */
+  private long findAdmissionMs(PieceJob job) {
+    boolean shouldYield =
+        link.isSlow()
+            && job.isAwaited()
+            && job.getAttemptCount() == 0
+            && !job.isAfterJump()
+            && jobs.stream().anyMatch(other -> other.isAwaited() && other.isAfterJump());
+    return shouldYield ? job.getAwaitedMs() + MAX_SHARED_WAIT_MS : Long.MIN_VALUE;
+  }
+
   /** A job whose blocks cannot be verified any longer starts again, for the whole piece. */
   private void selectRanges(long nowMs) {
     for (PieceJob job : List.copyOf(jobs)) {
@@ -438,6 +462,28 @@ final class ReaderQueue extends JobQueue {
     }
   }
 
+  /**
+   * A read that ends in the next piece fetches both parts at once, or a fast link would idle
+   * between them. A peer's lease has room for only one transfer.
+   */
+  private void fetchRestOfRead(ReadStream stream, List<PieceJob> unneededJobs, long nowMs) {
+    int piece = stream.piece + 1;
+    long byteCount = stream.readEndPosition - (long) piece * title.pieceBytes();
+    if (byteCount <= 0
+        || byteCount > 2L * title.pieceBytes()
+        || link.isSlow()
+        || arePrefetchesNeeded
+        || isHeld(piece)) {
+      return;
+    }
+    PieceJob job = findJob(piece);
+    if (job == null) {
+      job = addJob(piece, nowMs, nowMs);
+      job.setNeed(0, byteCount, true);
+    }
+    unneededJobs.remove(job);
+  }
+
   /** As {@link #prefetchPieces}, for the blocks from the stream's position in its own piece. */
   private void prefetchRestOfPiece(ReadStream stream, List<PieceJob> unneededJobs, long nowMs) {
     if (!stream.isSequential || !memory.canVerifyBlocks(stream.piece) || isReadToEnd(stream)) {
@@ -445,7 +491,7 @@ final class ReaderQueue extends JobQueue {
     }
     PieceJob job = findJob(stream.piece);
     if (job == null) {
-      int offset = getOffset(stream);
+      int offset = stream.getOffset();
       long missingPosition =
           stream.position - offset + memory.findMissingBlock(stream.piece, offset);
       job =
@@ -458,19 +504,8 @@ final class ReaderQueue extends JobQueue {
   /** Returns whether the stream's piece lacks nothing from the stream's position on. */
   private boolean isReadToEnd(ReadStream stream) {
     return isHeld(stream.piece)
-        || memory.findMissingBlock(stream.piece, getOffset(stream))
+        || memory.findMissingBlock(stream.piece, stream.getOffset())
             >= title.getPieceLength(stream.piece);
-  }
-
-  private int getOffset(ReadStream stream) {
-    return (int) (stream.position % title.pieceBytes());
-  }
-
-  private static boolean isFinishing(PieceJob job) {
-    Attempt attempt = job.getAttempt();
-    return attempt != null
-        && attempt.getTransfer().isBlockwise()
-        && attempt.getRemainingBytes() <= MAX_FINISHING_BYTES;
   }
 
   /**
@@ -524,7 +559,7 @@ final class ReaderQueue extends JobQueue {
   }
 
   private PieceJob addJob(int piece, long playbackTimeMs, long nowMs) {
-    PieceJob job = removeSuspendedJob(piece);
+    PieceJob job = suspendedJobs.removeJob(piece);
     if (job == null) {
       job = new PieceJob(title, piece, playbackTimeMs, nowMs);
     }
@@ -535,24 +570,10 @@ final class ReaderQueue extends JobQueue {
     return job;
   }
 
-  private @Nullable PieceJob removeSuspendedJob(int piece) {
-    for (int i = 0; i < suspendedJobs.size(); i++) {
-      if (suspendedJobs.get(i).getPiece() == piece) {
-        return suspendedJobs.remove(i);
-      }
-    }
-    return null;
-  }
-
   private void suspendJob(PieceJob job, long nowMs) {
     interruptJob(job, nowMs);
     jobs.remove(job);
-    if (job.hasReceivedBytes()) {
-      suspendedJobs.add(job);
-      if (suspendedJobs.size() > MAX_SUSPENDED_JOB_COUNT) {
-        suspendedJobs.remove(0);
-      }
-    }
+    suspendedJobs.addJob(job);
   }
 
   private void interruptJob(PieceJob job, long nowMs) {

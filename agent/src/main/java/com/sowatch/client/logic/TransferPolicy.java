@@ -174,7 +174,10 @@ final class TransferPolicy {
     if (isReplacementTooLate(job, attempt, nowMs)) {
       return Reason.REPLACEMENT_TOO_LATE;
     }
-    if (isLinkLimited(job, attempt, nowMs)) {
+    // A player's first choice may exceed the link. It aborts that itself, and a comparison finds a
+    // slow source.
+    if (isLinkLimited(job, attempt, nowMs)
+        || (job.isOnDemand() && !link.isMeasured() && attempt.getBytesPerMs() > 0)) {
       return Reason.LINK_LIMITED;
     }
     if (attempt.getBytesPerMs() > 0) {

@@ -122,6 +122,36 @@ class BlockFetchTest extends ClusterFixture {
   }
 
   @Test
+  void slowFirstSegmentKeepsItsServer() {
+    viewer.downlinkBytesPerMs = 150;
+
+    var reader = new SegmentReader(viewer, TITLE, HIGH, 0, 1);
+    cluster.runUntil(reader::isFinished);
+
+    assertThat(viewer.getReceivedBytes(viewer.startedTransfers.get(0))).isGreaterThan(1_900_000);
+  }
+
+  @Test
+  void segmentAfterASeekPrecedesOneThatFillsTheBuffer() {
+    viewer.downlinkBytesPerMs = 150;
+    playTracks(viewer, LOW, 0, 3);
+
+    var audio = new SegmentReader(viewer, TITLE, AUDIO, 20, 1);
+    var video = new SegmentReader(viewer, TITLE, LOW, 3, 1);
+    cluster.runUntil(video::isFinished);
+
+    // Sharing the link equally, 80 kB would take over a second.
+    assertThat(audio.startDelayMs).isLessThan(700);
+  }
+
+  @Test
+  void segmentInTwoPiecesIsFetchedInParallel() {
+    new SegmentReader(viewer, TITLE, HIGH, 1, 1);
+
+    assertThat(viewer.startedTransfers).extracting(Transfer::getPiece).containsExactly(0, 1);
+  }
+
+  @Test
   void partialTransferBecomesAWholePieceIfItsHashesDoNotCome() {
     var reader = new SegmentReader(viewer, TITLE, LOW, 3, 1);
 

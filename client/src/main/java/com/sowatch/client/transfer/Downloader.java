@@ -75,6 +75,16 @@ public final class Downloader {
     }
   }
 
+  /** Opens {@code count} connections that later downloads are expected to need. */
+  public void openSpareConnections(SourceAddress source, int count) {
+    KeyFingerprint fingerprint = source.keyFingerprint();
+    for (int index = 0; fingerprint != null && index < count; index++) {
+      Future<Boolean> opening = openIdleConnection(source, fingerprint);
+      var unused =
+          eventLoop.schedule(() -> opening.cancel(false), MAX_IDLE_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
   public void closeIdleConnections() {
     for (Connection connection : List.copyOf(idleConnections)) {
       connection.closeChannel();
@@ -83,10 +93,13 @@ public final class Downloader {
 
   /** Opens an idle connection, and succeeds when its handshake has. Cancel it to give up. */
   Future<Boolean> connectInAdvance(SourceAddress source, KeyFingerprint fingerprint) {
+    return streamIdleConnections(source).findAny().isPresent()
+        ? eventLoop.newSucceededFuture(true)
+        : openIdleConnection(source, fingerprint);
+  }
+
+  private Future<Boolean> openIdleConnection(SourceAddress source, KeyFingerprint fingerprint) {
     Promise<Boolean> result = eventLoop.newPromise();
-    if (streamIdleConnections(source).findAny().isPresent()) {
-      return result.setSuccess(true);
-    }
     ChannelFuture connecting = openConnection(source, fingerprint);
     Channel channel = connecting.channel();
     var unused =

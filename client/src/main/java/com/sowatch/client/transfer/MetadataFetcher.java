@@ -37,6 +37,10 @@ public final class MetadataFetcher<T> {
   /** Remembers the server that delivered last, so that later fetches do not wait for a dead one. */
   public static final class Preference {
     private @Nullable ServerAddress server;
+
+    public @Nullable ServerAddress getServer() {
+      return server;
+    }
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataFetcher.class);
