@@ -20,16 +20,21 @@ import com.sowatch.server.publishing.Publisher;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.tracker.admin.TitleRoutes;
+import com.sowatch.tracker.map.MapClient;
+import com.sowatch.tracker.map.MapClient.Document;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -37,10 +42,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.awaitility.core.ConditionTimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** The process of {@link RouterPairTest}. Each pair has its own title, and so its own swarm. */
+/**
+ * The process of {@link RouterPairTest}. Each pair has its own title, and so its own swarm, and its
+ * own ISP, so that no other pair relays for it.
+ */
 final class PairRunner {
   /** A pair that can connect plays until the peer has supplied this many pieces. */
   static final int PEER_PIECE_COUNT = 3;
@@ -86,7 +95,9 @@ final class PairRunner {
         var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       var runner = new PairRunner(Path.of(arguments[0]), resources);
       List<Future<Result>> futures = new ArrayList<>();
-      for (Pair pair : Json.MAPPER.readValue(arguments[1], Pair[].class)) {
+      Pair[] pairs = Json.MAPPER.readValue(arguments[1], Pair[].class);
+      runner.pushMap(pairs.length);
+      for (Pair pair : pairs) {
         int index = futures.size() + 1;
         runner.publishTitle(index);
         futures.add(executor.submit(() -> runner.runPair(pair, index)));
@@ -147,20 +158,60 @@ final class PairRunner {
         waitUntil(() -> countPieces(transfers, false) >= countBeforeChange + PEER_PIECE_COUNT);
         countAfterChange = countPieces(transfers, false) - countBeforeChange;
       }
-      return new Result(
-          pair,
-          countTransfers(transfers, transfer -> !transfer.isServer()),
-          countPieces(transfers, false),
-          countAfterChange,
-          countPieces(transfers, true),
-          countTransfers(
-              transfers, transfer -> transfer.outcome() == ViewerListener.Outcome.REJECTED),
-          countTransfers(
-              transfers,
-              transfer ->
-                  transfer.isRelayed() && transfer.outcome() == ViewerListener.Outcome.VERIFIED),
-          viewer.getStatistics().latePieceCount());
+      return summarizeTransfers(pair, List.copyOf(transfers), countAfterChange, viewer);
     }
+  }
+
+  private static Result summarizeTransfers(
+      Pair pair,
+      List<ViewerListener.TransferReport> transfers,
+      long countAfterChange,
+      Viewer viewer) {
+    return new Result(
+        pair,
+        countTransfers(transfers, transfer -> !transfer.isServer()),
+        countPieces(transfers, false),
+        countAfterChange,
+        countPieces(transfers, true),
+        countTransfers(
+            transfers, transfer -> transfer.outcome() == ViewerListener.Outcome.REJECTED),
+        countTransfers(
+            transfers,
+            transfer ->
+                transfer.isRelayed() && transfer.outcome() == ViewerListener.Outcome.VERIFIED),
+        viewer.getStatistics().latePieceCount());
+  }
+
+  private void pushMap(int pairCount) throws IOException {
+    Map<String, Object> pids = new HashMap<>();
+    Map<String, Map<String, Integer>> costs = new HashMap<>();
+    for (int index = 1; index <= pairCount; index++) {
+      String prefix = ".1." + index + ".0/24";
+      pids.put("isp" + index + ":homes", Map.of("ipv4", List.of("127" + prefix, "240" + prefix)));
+    }
+    for (String from : pids.keySet()) {
+      costs.put(
+          from,
+          pids.keySet().stream()
+              .collect(Collectors.toMap(to -> to, to -> to.equals(from) ? 1 : 50)));
+    }
+    var tag = Map.of("resource-id", "pairs", "tag", "1");
+    var costType = Map.of("cost-mode", "numerical", "cost-metric", "routingcost");
+    new MapClient(cluster.getAdminClient())
+        .pushMaps(
+            createDocument(Map.of("meta", Map.of("vtag", tag), "network-map", pids)),
+            createDocument(
+                Map.of(
+                    "meta",
+                    Map.of("dependent-vtags", List.of(tag), "cost-type", costType),
+                    "cost-map",
+                    costs)),
+            null,
+            MapClient.ChangeOptions.NONE);
+  }
+
+  private static Document createDocument(Object content) {
+    return new Document(HttpRequest.BodyPublishers.ofByteArray(Json.toBytes(content)), false);
   }
 
   private Viewer startRelay(int index, int hostOctet, IoThreads relayThreads) throws Exception {

@@ -100,6 +100,8 @@ class RouterPairTest {
     if (result.pair().variant().hasRelay()) {
       assertThat(result.relayedPieceCount()).as("%s", result).isEqualTo(result.peerPieceCount());
       assertThat(result.latePieceCount()).as("%s", result).isZero();
+    } else {
+      assertThat(result.relayedPieceCount()).as("%s", result).isZero();
     }
     if (result.pair().hasFault()) {
       assertThat(result.peerPieceCountAfterChange())
