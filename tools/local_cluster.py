@@ -50,11 +50,11 @@ def read_cpu_seconds(process_id: int) -> float:
 
 
 @contextlib.contextmanager
-def start_cluster(launcher: Path) -> Iterator[LocalCluster]:
+def start_cluster(launcher: Path, server_count: int = 1) -> Iterator[LocalCluster]:
     with tempfile.TemporaryDirectory(prefix="sowatch-benchmark-") as directory:
         cluster = LocalCluster(launcher, Path(directory))
         try:
-            counts = "--tracker-count 1 --server-count 1 --shard-count 1".split()
+            counts = f"--tracker-count 1 --server-count {server_count} --shard-count 1".split()
             cluster.start_process(
                 "cluster", "Ctrl-C", "cluster", "up", "--directory", f"{directory}/cluster", *counts
             )

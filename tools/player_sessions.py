@@ -286,11 +286,21 @@ def run_cell(cluster: LocalCluster, cell: Cell, media: Path) -> None:
                 print(json.dumps(result), file=sys.stderr)
 
 
+def publish_title(cluster: LocalCluster, title: str, media: Path, uses_origin: bool) -> None:
+    if not uses_origin:
+        cluster.run_command("publish", media / title)
+        return
+    set_link_rate(1_000)
+    start_time = time.monotonic()
+    cluster.run_command("publish", f"http://{NGINX_ADDRESS}/{title}/master.m3u8", "--name", title)
+    print(f"published {title} in {time.monotonic() - start_time:.1f} s", file=sys.stderr)
+
+
 def main() -> None:
     job = json.loads(sys.argv[1])
     media = Path(job["media"])
     run_command("ip link set lo up")
-    with start_cluster(Path(job["launcher"])) as cluster:
+    with start_cluster(Path(job["launcher"]), 0 if job["uses_origin"] else 1) as cluster:
         create_link(urllib.parse.urlsplit(cluster.environment["SOWATCH_ACCOUNT"]).port or 0)
         handler = functools.partial(PageHandler, directory=str(Path(__file__).parent / "players"))
         page_server = http.server.ThreadingHTTPServer(("127.0.0.1", 8000), handler)
@@ -302,7 +312,7 @@ def main() -> None:
             for cell in (Cell(**each) for each in job["cells"]):
                 if cell.title not in published_titles:
                     published_titles.add(cell.title)
-                    cluster.run_command("publish", media / cell.title)
+                    publish_title(cluster, cell.title, media, job["uses_origin"])
                     # A server in production has compiled its code.
                     with open_viewer(cluster, cell.title, PEER_ADDRESS) as url:
                         read_files(url, sorted((media / cell.title).iterdir())[:200])
