@@ -4,11 +4,13 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.MetadataClient;
+import com.sowatch.admin.MetadataFile;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.OriginFiles;
 import com.sowatch.protocol.content.Manifest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -34,6 +36,10 @@ final class MetadataCache {
 
   private record Weighed(Object value, long byteCount) {}
 
+  /** A crowd shares a failure too, as for a tree that a restore has not brought back. */
+  private final Cache<MetadataFile, IOException> failures =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
+
   private final MetadataClient trackers;
   private final Semaphore fetchPermits = new Semaphore(MAX_CONCURRENT_FETCH_COUNT, true);
   private final Cache<Object, Weighed> values =
@@ -53,7 +59,9 @@ final class MetadataCache {
         loadValue(
             digest,
             () -> {
-              Manifest manifest = callTrackers(() -> trackers.fetchManifest(digest));
+              Manifest manifest =
+                  callTrackers(
+                      MetadataFile.forManifest(digest), () -> trackers.fetchManifest(digest));
               OriginFiles files = manifest.listOriginFiles();
               long byteCount =
                   manifest.getLayout().getManifestLength()
@@ -75,6 +83,7 @@ final class MetadataCache {
               new ChunkKey(digest, index),
               () ->
                   callTrackers(
+                      MetadataFile.forTree(digest),
                       () -> trackers.fetchTreeBytes(digest, index * CHUNK_BYTES, CHUNK_BYTES)));
       if (start >= chunk.length) {
         break;
@@ -107,12 +116,19 @@ final class MetadataCache {
     }
   }
 
-  private <T> T callTrackers(Callable<T> call) throws Exception {
+  private <T> T callTrackers(MetadataFile file, Callable<T> call) throws Exception {
+    IOException failure = failures.getIfPresent(file);
+    if (failure != null) {
+      throw failure;
+    }
     if (!fetchPermits.tryAcquire(FETCH_WAIT_SECONDS, TimeUnit.SECONDS)) {
       throw new IOException("too many fetches are waiting");
     }
     try {
       return call.call();
+    } catch (IOException e) {
+      failures.put(file, e);
+      throw e;
     } finally {
       fetchPermits.release();
     }

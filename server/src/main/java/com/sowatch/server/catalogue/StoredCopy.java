@@ -6,6 +6,7 @@ import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -129,13 +131,17 @@ public final class StoredCopy<T> {
   public synchronized boolean writeContent(T content) {
     Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
     try {
-      Files.deleteIfExists(temporaryPath);
       // The URL of an origin may have a secret.
-      Files.createFile(
-          temporaryPath,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-      try (OutputStream output =
-          new GZIPOutputStream(Files.newOutputStream(temporaryPath), 1 << 16)) {
+      try (var file =
+              Files.newByteChannel(
+                  temporaryPath,
+                  Set.of(
+                      StandardOpenOption.CREATE,
+                      StandardOpenOption.TRUNCATE_EXISTING,
+                      StandardOpenOption.WRITE),
+                  PosixFilePermissions.asFileAttribute(
+                      PosixFilePermissions.fromString("rw-------")));
+          OutputStream output = new GZIPOutputStream(Channels.newOutputStream(file), 1 << 16)) {
         Json.MAPPER.writeValue(output, new Document<>(format, content));
       }
       try (FileChannel channel = FileChannel.open(temporaryPath, StandardOpenOption.WRITE)) {

@@ -103,7 +103,8 @@ public final class OriginPackage implements PackageFiles {
   @Override
   public byte[] readPlaylist(String path) throws IOException {
     try {
-      return reader.readFile(path, FileIndex.MAX_ENCODED_BYTES);
+      return AbsoluteReferences.makeRelative(
+          reader.readFile(path, FileIndex.MAX_ENCODED_BYTES), path, reader.url());
     } catch (OriginException e) {
       throw describeFailure(path, e);
     }

@@ -31,7 +31,8 @@ final class OriginHasher {
   /** A container's duration is within this distance of the file's start or end. */
   private static final long SAMPLE_BYTES = 32 << 20;
 
-  record Result(Manifest manifest, TreeRoot tree) {}
+  /** {@code tree} is null if the title needs none. */
+  record Result(Manifest manifest, @Nullable TreeRoot tree) {}
 
   private OriginHasher() {}
 
@@ -56,15 +57,20 @@ final class OriginHasher {
     var nextPiece = new AtomicInteger();
     try (FileChannel tree = FileChannel.open(treeFile, StandardOpenOption.WRITE);
         FileChannel sample = FileChannel.open(sampleFile, StandardOpenOption.WRITE)) {
-      var writer =
-          new TreeWriter(layout, index, (offset, bytes) -> FileIo.writeFully(tree, offset, bytes));
+      TreeWriter writer =
+          TreeWriter.needsTree(layout.pieceBytes())
+              ? new TreeWriter(
+                  layout, index, (offset, bytes) -> FileIo.writeFully(tree, offset, bytes))
+              : null;
       runConcurrently(() -> {
         for (int piece; (piece = nextPiece.getAndIncrement()) < layout.getPieceCount(); ) {
           long offset = (long) piece * layout.pieceBytes();
           ByteBuffer bytes =
               ByteBuffer.wrap(reader.readRange(files, offset, layout.getPieceLength(piece)));
           hashes.put(piece * Manifest.HASH_BYTES, Manifest.hashBytes(bytes));
-          writer.addPiece(piece, bytes);
+          if (writer != null) {
+            writer.addPiece(piece, bytes);
+          }
           if (index == null
               && Math.min(offset, layout.byteCount() - offset - bytes.limit()) < SAMPLE_BYTES) {
             FileIo.writeFully(sample, offset, bytes);
@@ -75,6 +81,9 @@ final class OriginHasher {
       });
       Manifest manifest =
           Manifest.fromHashes(layout.byteCount(), layout.pieceBytes(), hashes.array(), index);
+      if (writer == null) {
+        return new Result(manifest, null);
+      }
       TreeRoot root = writer.finishTree(manifest.getDigest());
       byte[] checksum = MoreFiles.asByteSource(treeFile).hash(Hashing.sha256()).asBytes();
       FileIo.writeFully(tree, tree.size(), ByteBuffer.wrap(checksum));

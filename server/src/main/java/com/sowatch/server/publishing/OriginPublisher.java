@@ -126,7 +126,7 @@ public final class OriginPublisher implements AutoCloseable {
         throw request.describeConflict("other content");
       }
       checkOrigins(manifest);
-      storeMetadata(manifest, treeFile);
+      storeMetadata(manifest, hashes.tree() == null ? null : treeFile);
       var registration =
           new TitleRegistration(
               request.name(),
@@ -142,7 +142,9 @@ public final class OriginPublisher implements AutoCloseable {
                   new RegistrationBatch(
                       List.of(registration),
                       replacedRetention == null ? null : (int) replacedRetention.toSeconds(),
-                      Map.of(manifest.getDigest(), hashes.tree()),
+                      hashes.tree() == null
+                          ? Map.of()
+                          : Map.of(manifest.getDigest(), hashes.tree()),
                       Map.of(request.name(), storedOrigins)))
               .getFirst();
       if (!TitleRegistration.fromEntry(entry).withName(request.name()).equals(registration)) {
@@ -187,14 +189,17 @@ public final class OriginPublisher implements AutoCloseable {
     }
   }
 
-  private void storeMetadata(Manifest manifest, Path treeFile) throws IOException {
+  private void storeMetadata(Manifest manifest, @Nullable Path treeFile) throws IOException {
     var metadata = new MetadataClient(admin);
     ByteBuffer compressed = manifest.compressEncoding();
     byte[] bytes = new byte[compressed.remaining()];
     compressed.get(bytes);
     metadata.storeFile(
         MetadataFile.forManifest(manifest.getDigest()), BodyPublishers.ofByteArray(bytes));
-    metadata.storeFile(MetadataFile.forTree(manifest.getDigest()), BodyPublishers.ofFile(treeFile));
+    if (treeFile != null) {
+      metadata.storeFile(
+          MetadataFile.forTree(manifest.getDigest()), BodyPublishers.ofFile(treeFile));
+    }
   }
 
   private static Path createTemporaryFile() throws IOException {

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataRepair {
   public static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
 
-  /** A publisher stores its files before it registers their title. */
+  /**
+   * A publisher stores its files before it registers their title, and a table can be rolled back.
+   */
   private static final Duration UNUSED_RETENTION = Duration.ofDays(1);
 
   /** Comparing the directory with the catalogue takes at most this fraction of one core. */
@@ -40,6 +42,7 @@ public final class MetadataRepair {
   /** By digest, the id of a title whose manifest this tracker lacks. */
   private final Map<String, Integer> missingIds = new ConcurrentHashMap<>();
 
+  private final Map<String, Long> unusedSinceMs = new HashMap<>();
   private long nextScanNs = System.nanoTime();
 
   public MetadataRepair(ControlPlane control, MetadataReplicator replicator) {
@@ -93,8 +96,15 @@ public final class MetadataRepair {
       var _ = MonotonicClock.readMs() < treesEndMs && tryFetchFile(tree);
     }
     // A copy that is behind does not know every title.
-    if (control.getStore().isFollowingLeader()) {
-      for (String name : unusedNames) {
+    deleteExpiredFiles(
+        control.getStore().isFollowingLeader() ? unusedNames : Set.of(), MonotonicClock.readMs());
+  }
+
+  private void deleteExpiredFiles(Set<String> unusedNames, long nowMs) throws IOException {
+    unusedSinceMs.keySet().retainAll(unusedNames);
+    for (String name : unusedNames) {
+      if (nowMs - unusedSinceMs.computeIfAbsent(name, _ -> nowMs) >= UNUSED_RETENTION.toMillis()) {
+        // A publisher may just have stored it again.
         store.deleteIfOlder(name, Instant.now().minus(UNUSED_RETENTION));
       }
     }

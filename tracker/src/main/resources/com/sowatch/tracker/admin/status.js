@@ -51,7 +51,7 @@ function renderFigures(status, rates) {
   );
   renderTable("refusals", ["Reason", "Per second"],
     Object.entries(rates)
-      .filter(([name, rate]) => name.startsWith("refused_") && rate > 0)
+      .filter(([name, rate]) => name.startsWith("refused_") && name !== "refused_use_origin" && rate > 0)
       .map(([name, rate]) => [name.slice("refused_".length).replaceAll("_", " "), formatCount(rate)]));
 }
 
