@@ -173,6 +173,7 @@ final class TitleMetadata implements TitleFiles.Index, OriginDownloader.TitleSta
     ByteBuffer page = pagePart == null ? ByteBuffer.allocate(0) : awaitPart(pagePart);
     TreeFile file = page == null ? null : TreeFile.findInPage(page, path);
     if (file != null) {
+      origins.addPage(Objects.requireNonNull(page));
       FileIndex.Entry entry = file.entry();
       ByteBuffer head = file.headPart() == null ? entry.head() : awaitPart(file.headPart());
       if (head != null) {
@@ -203,6 +204,7 @@ final class TitleMetadata implements TitleFiles.Index, OriginDownloader.TitleSta
           origins.updateSignatures();
           opening.complete(null);
         });
+    origins.connectInAdvance();
     Manifest cached = provider.findCachedManifest(descriptor);
     if (cached != null) {
       manifest.complete(cached);

@@ -17,6 +17,7 @@ import com.sowatch.source.origin.RangeReader;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -75,6 +76,34 @@ public final class OriginDownloader {
     this.connections = connections;
     this.title = title;
     files = new OriginFileTable(connections, title);
+  }
+
+  /**
+   * Connects to the first origin while the title opens, unless servers come first. For any thread.
+   */
+  public void connectInAdvance() {
+    TitleDescriptor descriptor = title.getDescriptor();
+    OriginAccess access = descriptor.origins();
+    if (access != null && descriptor.servers().isEmpty()) {
+      OriginClient.EXECUTOR.execute(() -> {
+        try (OriginRequest request =
+            connections.getOriginClient(access).createRequest(access.urls().get(0))) {
+          request.warmConnection();
+        } catch (IOException e) {
+          LOGGER.debug("Cannot connect in advance: {}", e.getMessage());
+        }
+      });
+    }
+  }
+
+  /**
+   * Takes a verified directory page of the tree, which spares its files' reads a round trip. For
+   * any thread.
+   */
+  public void addPage(ByteBuffer page) {
+    if (title.getDescriptor().origins() != null) {
+      files.addPage(page);
+    }
   }
 
   /** Call when the manifest or a new descriptor has arrived. */
@@ -171,7 +200,7 @@ public final class OriginDownloader {
           return connections.signer.apply(
               query.isEmpty() ? url : TitleOrigins.replaceQuery(url, query));
         };
-    OriginFiles extents = files.loadFiles(descriptor, access, request.piece, fetch);
+    OriginFiles extents = files.loadFiles(descriptor, access, start, end, fetch);
     var reader = new RangeReader(connections.getOriginClient(access), extents, locator, start, end);
     fetch.attachRequest(reader::close, reader::getConnectedMs);
     reader.readBytes((bytes, count) -> {

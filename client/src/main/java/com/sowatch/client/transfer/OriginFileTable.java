@@ -5,15 +5,21 @@ import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.OriginAccess;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.content.TitleOrigins;
+import com.sowatch.protocol.content.TreeFile;
 import com.sowatch.source.origin.OriginClient;
 import com.sowatch.source.origin.OriginException;
 import com.sowatch.source.origin.OriginRequest;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
@@ -22,8 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Knows which files of an origin hold a piece of the open title, and their signatures. It asks the
- * account service piece by piece at first, and then needs it only to renew signatures. Thread-safe.
+ * Knows which files of an origin hold a piece of the open title, and their signatures. Until the
+ * manifest is there, it uses the tree's pages, or asks the account service piece by piece. Then it
+ * needs that only to renew signatures. Thread-safe.
  */
 final class OriginFileTable {
   private static final Logger LOGGER = LoggerFactory.getLogger(OriginFileTable.class);
@@ -39,6 +46,8 @@ final class OriginFileTable {
   private final OriginConnections connections;
   private final OriginDownloader.TitleState title;
   private final Map<PieceKey, OriginFiles> pieceLists = new ConcurrentHashMap<>();
+  private final NavigableMap<Long, OriginFiles.Extent> pageFilesByOffset =
+      new ConcurrentSkipListMap<>();
   private final AtomicBoolean isFetchingSignedList = new AtomicBoolean();
   private volatile @Nullable OriginFiles manifestList;
   private volatile @Nullable SignedList signedList;
@@ -49,9 +58,12 @@ final class OriginFileTable {
     this.title = title;
   }
 
-  /** Returns files that include the piece's. It may block, until {@code fetch} is cancelled. */
+  /**
+   * Returns files that include the title's bytes from {@code start} to before {@code end}, which
+   * are in one piece. It may block, until {@code fetch} is cancelled.
+   */
   OriginFiles loadFiles(
-      TitleDescriptor descriptor, OriginAccess access, int piece, @Nullable HttpFetch fetch)
+      TitleDescriptor descriptor, OriginAccess access, long start, long end, HttpFetch fetch)
       throws IOException {
     if (!title.isDirectory()) {
       return OriginFiles.forSingleFile(descriptor.title().byteCount());
@@ -65,6 +77,11 @@ final class OriginFileTable {
     if (signed != null && hasEqualOrigins(signed.access, access)) {
       return signed.files;
     }
+    OriginFiles known = access.signatureTag().isEmpty() ? findInPages(start, end) : null;
+    if (known != null) {
+      return known;
+    }
+    int piece = (int) (start / descriptor.title().pieceBytes());
     var key = new PieceKey(piece, access.signatureTag());
     OriginFiles files = pieceLists.get(key);
     if (files == null) {
@@ -78,6 +95,10 @@ final class OriginFileTable {
     return files;
   }
 
+  void addPage(ByteBuffer page) {
+    TreeFile.listExtents(page).forEach(file -> pageFilesByOffset.put(file.titleOffset(), file));
+  }
+
   /** Fetches the signatures of all files in the background, unless it has the descriptor's. */
   void updateSignatures() {
     if (findOutdatedDescriptor() != null && isFetchingSignedList.compareAndSet(false, true)) {
@@ -87,6 +108,21 @@ final class OriginFileTable {
 
   void close() {
     isClosed = true;
+  }
+
+  /** Returns null if there is a gap, which may be padding or a file of another page. */
+  private @Nullable OriginFiles findInPages(long start, long end) {
+    List<OriginFiles.Extent> files = new ArrayList<>();
+    for (long position = start;
+        position < end;
+        position = files.get(files.size() - 1).getTitleEnd()) {
+      Map.Entry<Long, OriginFiles.Extent> floor = pageFilesByOffset.floorEntry(position);
+      if (floor == null || floor.getValue().getTitleEnd() <= position) {
+        return null;
+      }
+      files.add(floor.getValue());
+    }
+    return new OriginFiles(files);
   }
 
   private @Nullable TitleDescriptor findOutdatedDescriptor() {

@@ -1,6 +1,9 @@
 package com.sowatch.protocol.content;
 
+import com.sowatch.protocol.OriginFiles;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,24 @@ public record TreeFile(FileIndex.Entry entry, @Nullable TreePart headPart) {
       }
     }
     return null;
+  }
+
+  /** Returns where an origin has the files of a verified directory page. */
+  public static List<OriginFiles.Extent> listExtents(ByteBuffer page) {
+    List<OriginFiles.Extent> extents = new ArrayList<>();
+    for (ByteBuffer input = page.duplicate(); input.hasRemaining(); ) {
+      TreeFile file = decodeFile(input);
+      if (file.entry.tailLength() > 0) {
+        extents.add(
+            new OriginFiles.Extent(
+                file.entry.path(),
+                file.getHeadLength(),
+                file.entry.tailOffset(),
+                file.entry.tailLength(),
+                List.of()));
+      }
+    }
+    return extents;
   }
 
   public int getHeadLength() {

@@ -186,6 +186,11 @@ public final class OriginRequest implements AutoCloseable {
     }
   }
 
+  /** Sends a HEAD request, which leaves a connection in the pool whatever its status is. */
+  public void warmConnection() throws OriginException {
+    var unused = sendRequest("HEAD", 0);
+  }
+
   /** Sends a POST without a body, and returns the response's status. */
   public int sendPost() throws OriginException {
     return sendRequest("POST", 0).getCode();
