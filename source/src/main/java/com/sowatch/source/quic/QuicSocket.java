@@ -169,7 +169,9 @@ public final class QuicSocket {
         .maxSendUdpPayloadSize(MAX_PACKET_BYTES)
         .maxRecvUdpPayloadSize(MAX_PACKET_BYTES)
         // CUBIC would fill the router's buffer with every piece; see journal/yielding.md.
-        .congestionControlAlgorithm(QuicCongestionControlAlgorithm.BBR);
+        .congestionControlAlgorithm(QuicCongestionControlAlgorithm.BBR)
+        // BBR expects it, and otherwise loses packets in bursts; see journal/bugs/paths-1.md.
+        .pacing(true);
   }
 
   /** Precedes a codec in the pipeline, so that a packet can skip the handlers before it. */
