@@ -22,7 +22,7 @@ import threading
 import time
 import urllib.parse
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -49,7 +49,8 @@ http {
   server { listen %s:80; root "%s"; add_header Access-Control-Allow-Origin *; }
 }
 """
-page_results: queue.Queue[dict] = queue.Queue()
+Result = dict[str, Any]
+page_results: queue.Queue[Result] = queue.Queue()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -172,7 +173,7 @@ def read_link_bytes() -> int:
 
 
 @contextlib.contextmanager
-def run_process(command: list[object], **options: Any) -> Iterator[subprocess.Popen[bytes]]:
+def run_process(command: Sequence[object], **options: Any) -> Iterator[subprocess.Popen[bytes]]:
     process = subprocess.Popen([str(each) for each in command], start_new_session=True, **options)
     try:
         yield process
@@ -206,7 +207,7 @@ def read_files(url: str, paths: list[Path]) -> None:
                 raise RuntimeError(f"{url}{path.name} differs from {path}")
 
 
-def play_in_browser(cell: Cell, url: str) -> dict:
+def play_in_browser(cell: Cell, url: str) -> Result:
     entry = "master.m3u8" if cell.player == "hls.js" else "stream.mpd"
     query = {"player": cell.player, "url": url + entry, "seconds": cell.seconds}
     page_url = f"{PAGE_ORIGIN}/index.html?{urllib.parse.urlencode(query)}"
@@ -241,7 +242,7 @@ def time_ffmpeg(url: str, start_s: float, seconds: int) -> float:
     return times[0] - start_time
 
 
-def run_session(cluster: LocalCluster, cell: Cell, source: str) -> dict:
+def run_session(cluster: LocalCluster, cell: Cell, source: str) -> Result:
     open_times = []
 
     @contextlib.contextmanager
@@ -261,7 +262,7 @@ def run_session(cluster: LocalCluster, cell: Cell, source: str) -> dict:
         # It seeks by starting again, so the seek gets a viewer that has fetched nothing.
         ladder = LADDERS[cell.title]
         mbit = (min(ladder.kbit_by_height.values()) + AUDIO_KBIT) / 1_000
-        result = {"errors": [], "stall_s": 0, "mbit": mbit}
+        result: Result = {"errors": [], "stall_s": 0, "mbit": mbit}
         for key, share in (("start_s", 0), ("seek_s", SEEK_SHARE)):
             with open_source() as url:
                 result[key] = time_ffmpeg(url, round(share * ladder.seconds), cell.seconds)
