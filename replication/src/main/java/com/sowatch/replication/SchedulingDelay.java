@@ -27,6 +27,9 @@ public final class SchedulingDelay {
 
   private static final int MAX_EXTENSION_MS = 10_000;
 
+  private static final int INTERVAL_FACTOR = 20;
+  private static final int MAX_STRETCHED_INTERVAL_MS = 3_000;
+
   /** The latest first. */
   private final int[] delaysMs = new int[SAMPLE_COUNT];
 
@@ -45,6 +48,16 @@ public final class SchedulingDelay {
     return Duration.ofMillis(extensionMs);
   }
 
+  /** Returns the {@link #getTimeoutExtension} at a constant delay. */
+  public static int computeExtensionMs(int delayMs) {
+    return Math.clamp((long) TIMEOUT_FACTOR * (delayMs - TOLERATED_DELAY_MS), 0, MAX_EXTENSION_MS);
+  }
+
+  /** A starved process runs its periodic tasks less often, and leaves that time to replication. */
+  public static long stretchInterval(long intervalMs, int delayMs) {
+    return Math.max(intervalMs, Math.min(INTERVAL_FACTOR * delayMs, MAX_STRETCHED_INTERVAL_MS));
+  }
+
   void recordDelay(int delayMs) {
     System.arraycopy(delaysMs, 0, delaysMs, 1, SAMPLE_COUNT - 1);
     delaysMs[0] = delayMs;
@@ -58,8 +71,7 @@ public final class SchedulingDelay {
     // One pause of the process says nothing about the next moment, so the longest is left out.
     int[] sortedMs = delaysMs.clone();
     Arrays.sort(sortedMs);
-    long excessMs = sortedMs[SAMPLE_COUNT - 2] - TOLERATED_DELAY_MS;
-    extensionMs = Math.clamp(TIMEOUT_FACTOR * excessMs, 0, MAX_EXTENSION_MS);
+    extensionMs = computeExtensionMs(sortedMs[SAMPLE_COUNT - 2]);
   }
 
   private static SchedulingDelay startSampling() {

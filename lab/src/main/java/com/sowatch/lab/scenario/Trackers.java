@@ -46,6 +46,9 @@ public record Trackers(
    * @param routingDelay the longest time for a routing table to reach a leader
    * @param mapDelay the longest time for a map version to reach a leader
    * @param exchangeMicroseconds a serving thread's time for one acknowledged exchange
+   * @param processCores each tracker's CPU quota from the end of the warm-up, which also has to cover
+   *     replication and periodic tasks; null for none
+   * @param measuresSchedulingDelay false models trackers that do not adapt to that quota
    * @param coldCostFactor multiplies that time at a restart
    * @param compileTime after a restart, in which that factor falls to 1
    */
@@ -56,6 +59,8 @@ public record Trackers(
       @Default("200ms") Duration routingDelay,
       @Default("2s") Duration mapDelay,
       @Default("16") @Range(max = 1_000_000) double exchangeMicroseconds,
+      @Range(min = 0.001, max = 1_000) @Nullable Double processCores,
+      @Default("true") boolean measuresSchedulingDelay,
       @Default("4") @Range(min = 1, max = 100) double coldCostFactor,
       @Default("20s") @Range(min = 0.001) Duration compileTime) {}
 

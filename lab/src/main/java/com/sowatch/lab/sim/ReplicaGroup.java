@@ -128,8 +128,10 @@ final class ReplicaGroup {
     for (Replica replica : replicas) {
       updateRecovery(replica, nowMs);
     }
+    int batchCount = leader == null ? 0 : leader.takeProposalCount();
     Leadership committing = findCommittingLeader(nowMs);
     for (Replica replica : replicas) {
+      replica.node.cpu.chargeBatches(batchCount, nowMs);
       updateLeadership(replica, committing, nowMs);
     }
     Replica preferred = replicas.getFirst();

@@ -137,9 +137,8 @@ final class SimulatedThread implements Scheduler, ClientTransport<SimulatedThrea
 
   private void chargeCpu(double exchangeCount) {
     long nowMs = node.wheel.getNowMs();
-    busyUntilMs =
-        Math.max(busyUntilMs, (double) nowMs)
-            + exchangeCount * node.limits.getExchangeCostMs(nowMs);
+    double costMs = exchangeCount * node.limits.getExchangeCostMs(nowMs);
+    busyUntilMs = Math.max(Math.max(busyUntilMs, (double) nowMs) + costMs, node.cpu.chargeWork(costMs, nowMs));
   }
 
   private void scheduleLoop() {

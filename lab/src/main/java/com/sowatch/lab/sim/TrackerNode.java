@@ -41,6 +41,7 @@ final class TrackerNode {
   final int index;
   final TimerWheel wheel = new TimerWheel();
   final CapacityLimits limits;
+  final ProcessCpu cpu;
   final ShardDigest digest = new ShardDigest();
 
   /** Gets the calls of the first term of shard 0. */
@@ -96,6 +97,7 @@ final class TrackerNode {
     random = world.seeds().createRandom("tracker", index);
     datagrams = new DatagramModel(world.scenario(), random);
     limits = new CapacityLimits(world.scenario());
+    cpu = new ProcessCpu(world.scenario());
     exchangeCounts = new long[world.scenario().trackers().shards()];
     context = startProcess(routing, world.getMap(0));
   }
@@ -129,7 +131,7 @@ final class TrackerNode {
 
   /** Returns whether the process takes part in replication. */
   boolean isConnected(long nowMs) {
-    return isActive(nowMs) && nowMs >= trackerPartitionEndMs;
+    return isActive(nowMs) && nowMs >= trackerPartitionEndMs && !cpu.missesHeartbeats();
   }
 
   long getPauseEndMs() {
@@ -211,6 +213,7 @@ final class TrackerNode {
             DataPlaneSettings.DEFAULT_BATCH_INTERVAL_MS,
             hints,
             clock.toLocalTime(wheel.getNowMs()));
+    newContext.capacity.setSchedulingDelay(cpu::getMeasuredDelayMs);
     newContext.routing = routing;
     newContext.topology = topology;
     newContext.policy =

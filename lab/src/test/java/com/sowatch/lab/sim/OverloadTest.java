@@ -127,6 +127,19 @@ class OverloadTest {
         .isGreaterThan((long) (0.8 * 0.09 * unlimitedCount));
   }
 
+  /** The leader needs 0.056 cores, of which its exchanges take a twentieth. */
+  @Test
+  void halfOfTheProcessCpuStopsOnlyTrackersThatDoNotAdapt() throws IOException {
+    String settings = "timing: {process_cores: 0.028, measures_scheduling_delay: %s}";
+
+    Measurements rigid = runScenario(settings.formatted(false), "");
+    Measurements adaptive = runScenario(settings.formatted(true), "");
+
+    assertThat(sumSeries(rigid, Metric.TIMELY_ACKNOWLEDGEMENTS, 20, 100)).isZero();
+    assertThat(adaptive.getTotal(Metric.TIMELY_ACKNOWLEDGEMENTS))
+        .isGreaterThan(adaptive.getTotal(Metric.ANSWER_NEEDS) * 95 / 100);
+  }
+
   @Test
   void membersAtElevenTimesTheCpuDisplaceNoServer() throws IOException {
     Measurements run = runScenario("cpu_limit: 0.09", "");

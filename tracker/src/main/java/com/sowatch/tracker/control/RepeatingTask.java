@@ -14,10 +14,6 @@ public final class RepeatingTask implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RepeatingTask.class);
   private static final Duration MIN_WARNING_INTERVAL = Duration.ofSeconds(30);
 
-  // A process that lacks CPU time runs its tasks less often, and leaves that time to replication.
-  private static final int DELAY_FACTOR = 20;
-  private static final int MAX_STRETCHED_INTERVAL_MS = 3_000;
-
   private final Thread thread;
   private final Semaphore wakeUps = new Semaphore(0);
   private volatile boolean isClosed;
@@ -66,11 +62,9 @@ public final class RepeatingTask implements AutoCloseable {
             LOG.warn("{}: {}", thread.getName(), e.getMessage(), isExpected ? null : e);
           }
         }
-        long minIntervalMs =
-            Math.min(
-                DELAY_FACTOR * SchedulingDelay.PROCESS.getTypicalMs(), MAX_STRETCHED_INTERVAL_MS);
-        if (wakeUps.tryAcquire(
-            Math.max(interval.toMillis(), minIntervalMs), TimeUnit.MILLISECONDS)) {
+        long waitMs =
+            SchedulingDelay.stretchInterval(interval.toMillis(), SchedulingDelay.PROCESS.getTypicalMs());
+        if (wakeUps.tryAcquire(waitMs, TimeUnit.MILLISECONDS)) {
           wakeUps.drainPermits();
         }
       } catch (InterruptedException _) {

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  * journal/saturation-detector.md.
  */
 public final class CompilerThreads {
-  /** A tenth of a normal thread's share of a busy CPU. Admission leaves idle time for the rest. */
-  static final int NICE_INCREMENT = 10;
+  /** A tenth of a serving thread's share of a busy CPU. Admission leaves idle time for the rest. */
+  static final int NICE_INCREMENT = 15;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CompilerThreads.class);
   private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
