@@ -1,6 +1,6 @@
 """Trackers with a core each keep their goodput and their leaders under overload, and recover.
 
-Three shards serve 30,000 viewers. No generator here can offer ten times what a core serves, so an
+Three shards serve 20,000 viewers. No generator here can offer ten times what a core serves, so an
 agent makes each request cost more CPU time for 60 s, until each tracker's load is the variant's
 multiple of its capacity. Goodput must exceed 80% of the capacity (50% at ten times), and up to
 three times 99% of the needs must have an answer or a time to return. No leader may change, and
@@ -43,7 +43,7 @@ def count_elections(trackers):
 def check_overload():
     factor = 0.5 if IS_CONTROL else float(VARIANT)
     build_agent()
-    cluster, cores = create_pinned_cluster("1g", generator_core_count=1)
+    cluster, cores = create_pinned_cluster("1g")
     trackers = list(cluster.trackers.values())
     for tracker, core in zip(trackers, cores):
         pin_tracker(tracker, [core])
@@ -52,7 +52,7 @@ def check_overload():
         tracker.java_options += f" -javaagent:{Path.cwd()}/agent.jar={cost_file}"
     cluster.found_cluster()
     lab = start_pinned_lab(
-        cluster, f"warm_up: 80s\nduration: {END_SECOND}s\nviewers: {{count: 30000}}\n", heap="2g"
+        cluster, f"warm_up: 70s\nduration: {END_SECOND}s\nviewers: {{count: 20000}}\n", heap="2g"
     )
     lab.wait_until_second(0)
     baselines = [(count_exchanges(tracker), read_work_seconds(tracker)) for tracker in trackers]
@@ -91,4 +91,4 @@ def check_overload():
     )
 
 
-run_test(check_overload, seconds=200, cores=4, variants=("1.5", "3", "10"))
+run_test(check_overload, seconds=200, cores=5, variants=("1.5", "3", "10"))

@@ -45,15 +45,14 @@ def start_lab(cluster, scenario_text, heap, *options, thread_count=2):
     )
 
 
-def create_pinned_cluster(heap, generator_core_count=None, **options):
+def create_pinned_cluster(heap, **options):
     """Configures trackers on the upper half of the cores, and moves the test to the lower half.
 
     Returns the cluster and its cores.
     """
     cores = sorted(os.sched_getaffinity(0))
     require_condition(len(cores) >= 2, f"expected at least 2 cores, got {len(cores)}")
-    default_core_count = generator_core_count or len(cores) // 2
-    generator_core_count = int(os.environ.get("GENERATOR_CPU_COUNT", default_core_count))
+    generator_core_count = int(os.environ.get("GENERATOR_CPU_COUNT", len(cores) // 2))
     os.sched_setaffinity(0, cores[:generator_core_count])
     java_options = (
         f"-Xms{heap} -Xmx{heap} -XX:+AlwaysPreTouch -XX:+UseG1GC -XX:ActiveProcessorCount=2"
