@@ -13,7 +13,7 @@ from harness.builds import find_java_home
 from harness.http_client import fetch_metrics
 from harness.processes import run_command
 from harness.script import IS_CONTROL, VARIANT, run_test
-from cpu import read_work_seconds
+from cpu import read_cpu_seconds
 from topology import create_pinned_cluster, pin_tracker, start_pinned_lab
 
 OVERLOAD_START_SECOND, OVERLOAD_END_SECOND, RECOVERY_SECOND, END_SECOND = 10, 70, 80, 90
@@ -55,13 +55,13 @@ def check_overload():
         cluster, f"warm_up: 70s\nduration: {END_SECOND}s\nviewers: {{count: 20000}}\n", heap="2g"
     )
     lab.wait_until_second(0)
-    baselines = [(count_exchanges(tracker), read_work_seconds(tracker)) for tracker in trackers]
+    baselines = [(count_exchanges(tracker), read_cpu_seconds(tracker)) for tracker in trackers]
     lab.wait_until_second(OVERLOAD_START_SECOND)
     election_count = count_elections(trackers)
     load = 0
     for tracker, (start_count, start_seconds) in zip(trackers, baselines):
         exchange_count = count_exchanges(tracker) - start_count
-        spare_seconds = OVERLOAD_START_SECOND - (read_work_seconds(tracker) - start_seconds)
+        spare_seconds = OVERLOAD_START_SECOND - (read_cpu_seconds(tracker) - start_seconds)
         set_exchange_cost(tracker, 1e6 * factor * spare_seconds / exchange_count)
         load += exchange_count / OVERLOAD_START_SECOND
     capacity = load / factor

@@ -14,7 +14,7 @@ public final class SchedulingDelay {
   public static final SchedulingDelay PROCESS = startSampling();
 
   /** No multiple of a quota's period or of the serving threads' tick. */
-  private static final int SAMPLE_INTERVAL_MS = 97;
+  private static final int SAMPLE_INTERVAL_MS = 103;
 
   private static final int SAMPLE_COUNT = 48;
   private static final int TYPICAL_SAMPLE_COUNT = 8;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Decides which of one serving thread's exchanges are refused for overload, and how long the
  * others' senders wait. The limit is the lower of the thread's capacity and its {@link
  * TrackerCapacity}. It is recomputed once in each cycle, so an exchange costs only counting.
- * Confined to the thread, unless a method says otherwise. See journal/pacing.md.
+ * Confined to the thread, unless a method says otherwise. See journal/overload.md.
  */
 public final class AdmissionController {
   /** How an exchange relates to its shard. */
@@ -51,6 +51,9 @@ public final class AdmissionController {
   private static final int REGISTRATION_RETRY_MS = 30_000;
 
   private static final int MAX_EXCESS_GAP_MS = 5_000;
+
+  private static final int STARVATION_HOLD_MS = 5_000;
+  private static final double MAX_FOLLOWER_WORK_SHARE = 0.02;
 
   private final LoadMeter meter;
   private final TrackerCapacity node;
@@ -200,6 +203,21 @@ public final class AdmissionController {
     return sender.getRole() == Role.SERVER
         ? 0
         : admission.computePaceMs(Math.max(0, sample.exchangeCount - 1));
+  }
+
+  /** Call in each cycle of a thread that leads a shard, with the thread's CPU time. */
+  public void recordCpuTime(long cpuMs, long nowMs) {
+    if (meter.detectStarvation(cpuMs, nowMs)) {
+      node.starvedUntilMs = nowMs + STARVATION_HOLD_MS;
+    }
+  }
+
+  /**
+   * Returns whether a thread that leads no shard must discard its datagrams. They are the retries
+   * that overloaded leaders have dropped, and redirecting them would take those leaders' CPU time.
+   */
+  public boolean isFollowerShed(long nowMs) {
+    return nowMs < node.starvedUntilMs && meter.getWorkShare() > MAX_FOLLOWER_WORK_SHARE;
   }
 
   public void updateAdmission(long nowMs) {

@@ -17,6 +17,11 @@ public final class LoadMeter {
   /** Keeps a few slow requests, such as the first ones of a process, from setting the cost. */
   private static final int MIN_REQUEST_COUNT = 20;
 
+  // A thread is starved if it is this busy in a window, and runs for less than this share of that.
+  private static final int STARVATION_WINDOW_MS = 400;
+  private static final double MIN_STARVED_BUSY_SHARE = 0.7;
+  private static final double MAX_STARVED_CPU_SHARE = 0.85;
+
   private final IntConsumer busyListener;
   private double utilization;
   private double workShare;
@@ -26,6 +31,10 @@ public final class LoadMeter {
   private boolean hasBacklog;
   private long backlogMs;
   private int backlogHandledCount;
+
+  private long windowStartMs;
+  private long windowStartCpuMs;
+  private int windowBusyMs;
 
   public LoadMeter(IntConsumer busyListener, long nowMs) {
     this.busyListener = busyListener;
@@ -58,6 +67,7 @@ public final class LoadMeter {
       int stepMs = (int) Math.min(endMs - recordedMs, MAX_STEP_MS);
       updateAverages(1, stepWorkShare, stepMs);
       busyListener.accept(stepMs);
+      windowBusyMs += stepMs;
       backlogMs += hasBacklog ? stepMs : 0;
       recordedMs = endMs;
     }
@@ -81,6 +91,25 @@ public final class LoadMeter {
     hasBacklog = false;
     backlogMs = 0;
     backlogHandledCount = 0;
+  }
+
+  /** Returns true at the end of each window in which the thread needed more CPU time than it got. */
+  boolean detectStarvation(long cpuMs, long nowMs) {
+    if (nowMs - windowStartMs < STARVATION_WINDOW_MS) {
+      return false;
+    }
+    boolean isStarved =
+        windowBusyMs > MIN_STARVED_BUSY_SHARE * (nowMs - windowStartMs)
+            && cpuMs - windowStartCpuMs < MAX_STARVED_CPU_SHARE * windowBusyMs;
+    windowStartMs = nowMs;
+    windowStartCpuMs = cpuMs;
+    windowBusyMs = 0;
+    return isStarved;
+  }
+
+  /** Returns the share of wall time spent on requests, without late wake-ups. */
+  double getWorkShare() {
+    return workShare;
   }
 
   double getUtilization() {

@@ -13,6 +13,10 @@ public final class TrackerCapacity {
   private final JoinReserve reserve;
   private final BatchStretch stretch = new BatchStretch();
   private IntSupplier schedulingDelayMs = () -> 0;
+
+  /** Until then, a thread that leads a shard counts as short of CPU time. */
+  volatile long starvedUntilMs = Long.MIN_VALUE;
+
   private double fixedLimit = Double.POSITIVE_INFINITY;
 
   public TrackerCapacity(long nowMs) {

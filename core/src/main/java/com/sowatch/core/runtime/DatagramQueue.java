@@ -86,6 +86,13 @@ final class DatagramQueue<D extends ReceivedDatagram> {
     }
   }
 
+  /** Leaves the datagrams that claim to be servers', which must find a new leader at once. */
+  void discardViewers() {
+    while (!viewerEntries.isEmpty()) {
+      discardListener.accept(viewerEntries.removeFirst());
+    }
+  }
+
   private int getSize() {
     return viewerEntries.size() + serverEntries.size();
   }

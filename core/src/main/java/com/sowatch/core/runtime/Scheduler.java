@@ -5,6 +5,11 @@ public interface Scheduler {
   /** Returns the time of a monotonic clock. */
   long readMs();
 
+  /** Returns the thread's CPU time. By default, the thread never waits for a processor. */
+  default long readCpuMs() {
+    return readMs();
+  }
+
   /** Converts a time to a clock that other trackers roughly share. Only CPU use depends on it. */
   default long toSharedTime(long timeMs) {
     return timeMs;

@@ -229,7 +229,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
       answerExchange(sender, exchange);
     } else if (!isReleaseScheduled) {
       isReleaseScheduled = true;
-      scheduler.scheduleTask(this::releaseHeldExchanges, RELEASE_INTERVAL_MS);
+      scheduler.scheduleTask(this::releaseHeldExchanges, getReleaseIntervalMs());
     }
   }
 
@@ -245,6 +245,9 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   }
 
   private void serveQueue() {
+    if (leaders.length == 0 && admission.isFollowerShed(scheduler.readMs())) {
+      received.discardViewers();
+    }
     // A slow thread takes smaller groups, or its commits and its newest datagrams would wait.
     double groupMs = (double) getBatchIntervalMs() / MAX_GROUP_COUNT_PER_READ;
     int groupSize = (int) Math.max(1, groupMs / meter.getRequestCostMs());
@@ -288,7 +291,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     // A follower fills no batch, and after a move its hint is on the path of each list.
     int pauseMs =
         leaders.length == 0
-            ? Math.min(getReadPauseMs(), RELEASE_INTERVAL_MS * admission.getBatchFactor())
+            ? Math.min(getReadPauseMs(), getReleaseIntervalMs())
             : getReadPauseMs();
     long resumeMs = nowMs + pauseMs - Math.floorMod(scheduler.toSharedTime(nowMs), pauseMs);
     isReadPaused = true;
@@ -306,6 +309,11 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
 
   private int getBatchIntervalMs() {
     return node.batchIntervalMs * admission.getBatchFactor();
+  }
+
+  /** A follower's wake-ups fall with the square of the factor, to about those of a leader. */
+  private int getReleaseIntervalMs() {
+    return RELEASE_INTERVAL_MS * admission.getBatchFactor() * admission.getBatchFactor();
   }
 
   private int getReadPauseMs() {
@@ -342,7 +350,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     meter.recordBusyTime(scheduler.readMs());
     isReleaseScheduled = !held.isEmpty();
     if (isReleaseScheduled) {
-      scheduler.scheduleTask(this::releaseHeldExchanges, hasMore ? 0 : RELEASE_INTERVAL_MS);
+      scheduler.scheduleTask(this::releaseHeldExchanges, hasMore ? 0 : getReleaseIntervalMs());
     }
   }
 
@@ -411,6 +419,9 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
 
   private void runCycle(long nowMs) {
     lastCycleMs = nowMs;
+    if (leaders.length > 0) {
+      admission.recordCpuTime(scheduler.readCpuMs(), nowMs);
+    }
     admission.updateAdmission(nowMs);
     for (ShardLeader leader : leaders) {
       leader.runCycle(admission.getAdmission(), nowMs);

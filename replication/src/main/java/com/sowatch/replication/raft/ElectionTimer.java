@@ -1,4 +1,5 @@
 package com.sowatch.replication.raft;
+import com.sowatch.replication.SchedulingDelay;
 
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
@@ -10,6 +11,8 @@ import java.util.function.BooleanSupplier;
  * election timeout.
  */
 final class ElectionTimer {
+  private static final int EXTENSION_DIVISOR = 4;
+
   private final JraftNode node;
   private final FailureDetector detector;
   private final ElectionBackoff backoff;
@@ -33,10 +36,11 @@ final class ElectionTimer {
       if (node.isFollower() ? delayNanos > 0 : node.getNode().isLeader(false)) {
         backoff.recordLeader();
       }
+      // A starved process's probes would take the CPU time that its leader's messages need.
+      long retryNanos =
+          minRetryNanos + SchedulingDelay.PROCESS.getTimeoutExtension().toNanos() / EXTENSION_DIVISOR;
       TimeUnit.NANOSECONDS.sleep(
-          delayNanos > 0
-              ? delayNanos
-              : ThreadLocalRandom.current().nextLong(minRetryNanos, 2 * minRetryNanos));
+          delayNanos > 0 ? delayNanos : ThreadLocalRandom.current().nextLong(retryNanos, 2 * retryNanos));
     }
   }
 }

@@ -1,4 +1,7 @@
 package com.sowatch.tracker.shard;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.TimeUnit;
 
 import com.sowatch.core.Sender;
 import com.sowatch.core.admission.AdmissionController;
@@ -41,6 +44,7 @@ import org.slf4j.LoggerFactory;
 final class ServingThread
     implements Scheduler, ClientTransport<SealedRequest>, SocketLoop.Reader, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServingThread.class);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int MAX_WAITING_CALL_COUNT = 4_096;
 
   /** Linux charges about 1 KB for a datagram; this covers 200,000 a second. */
@@ -178,6 +182,11 @@ final class ServingThread
   @Override
   public long readMs() {
     return MonotonicClock.readMs();
+  }
+
+  @Override
+  public long readCpuMs() {
+    return TimeUnit.NANOSECONDS.toMillis(THREADS.getCurrentThreadCpuTime());
   }
 
   @Override
