@@ -114,7 +114,7 @@ class TestVectorsTest {
             null);
 
     ByteBuffer sealed =
-        new TrackerCodec(ring, new NonceSequence(0, 2))
+        new TrackerCodec(ring, AesGcm.createPortable(), new NonceSequence(0, 2))
             .sealReply(1001, credential.sessionKey(), reply);
     int headerAndNonceLength = 22;
     assertThat(sealed.slice(0, headerAndNonceLength))
