@@ -1,4 +1,5 @@
 package com.sowatch.tracker;
+import com.sowatch.tracker.linux.CpuConfinement;
 
 import static java.util.Objects.requireNonNull;
 
@@ -239,6 +240,7 @@ public final class Tracker implements AutoCloseable {
             plane.reportKeyIds(keys.listKeyIds());
           }
         };
+    addPart(new RepeatingTask("cpu-quota", Duration.ofSeconds(1), new CpuConfinement()::updateAffinity)).start();
     addPart(new RepeatingTask("key-reload", Duration.ofSeconds(1), reloadKeys)).start();
   }
 

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * sends their replies once they commit. Confined to its runtime's thread.
  */
 public final class ShardLeader {
+  /** With the round trip, a commit this slow outlasts a client's shortest timeout. */
+  private static final int MIN_REPEATED_COMMIT_MS = 60;
+
   private static final int MAX_PENDING_BATCH_COUNT = 256;
   private static final int MAX_PENDING_BYTES = 24 << 20;
 
@@ -57,6 +60,7 @@ public final class ShardLeader {
   private final ShardRuntime<?> runtime;
   private final NodeContext node;
   private final Queue<PendingBatch> pendingBatches = new ArrayDeque<>();
+  private final PendingExchanges pendingExchanges = new PendingExchanges();
   private long pendingBytes;
   private long committedMs;
   private @Nullable RoutingTable appliedRouting;
@@ -172,6 +176,11 @@ public final class ShardLeader {
 
   /** Returns a refusal to send at once, or null if any reply follows a commit. */
   @Nullable Reply handleExchange(Sender sender, Exchange exchange, int paceMs, long nowMs) {
+    // A copy over HTTPS needs its own response.
+    boolean mayBeRepeated = commitDelayMs >= MIN_REPEATED_COMMIT_MS && sender.usesDatagrams();
+    if (mayBeRepeated && pendingExchanges.containsExchange(sender.getPeerId(), exchange)) {
+      return null;
+    }
     try {
       Reply reply = shard.handleExchange(sender, exchange, paceMs, nowMs);
       if (reply == null || reply.acknowledgement() == null) {
@@ -182,6 +191,9 @@ public final class ShardLeader {
       }
       if (sender.getRole() != Role.SERVER) {
         runtime.admission.recordInterval(reply.acknowledgement().intervalMs());
+      }
+      if (mayBeRepeated) {
+        pendingExchanges.addExchange(sender.getPeerId(), exchange);
       }
       replies.addReply(sender, reply);
       if (replyCount >= MAX_BATCH_EXCHANGE_COUNT) {
@@ -287,6 +299,7 @@ public final class ShardLeader {
       pendingBytes += batch.records().length;
       replies = runtime.transport.createReplyBuffer();
       replyCount = 0;
+      pendingExchanges.onBatchProposed();
       log.proposeRecords(batch.records(), this::completeBatch);
     }
   }
@@ -297,6 +310,7 @@ public final class ShardLeader {
       return;
     }
     PendingBatch pending = pendingBatches.remove();
+    pendingExchanges.onBatchCommitted();
     Batch batch = pending.batch();
     shard.getShardCountRecord().onCommitted(pending.shardCount());
     pendingBytes -= batch.records().length;

@@ -1,4 +1,6 @@
 package com.sowatch.core.admission;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,6 +103,22 @@ class AdmissionControllerTest {
     Refusal refusal = controller.findRefusal(Purpose.JOIN, Standing.ORDINARY, 0);
     assertThat(refusal.reason()).isEqualTo(RefusalReason.OVERLOADED);
     assertThat(refusal.retryAfterMs()).isBetween(2_000, 6_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, false", "500, true"})
+  void busyFollowerIsShedOnlyWhileALeaderWaitsForAProcessor(int leaderCpuMs, boolean isShed) {
+    var followerMeter = new LoadMeter(_ -> {}, 0);
+    var follower = new AdmissionController(followerMeter, node, new SplittableRandom(2), 0);
+    meter.recordBusyTime(500);
+    meter.recordBusyTime(1_000);
+    controller.recordCpuTime(leaderCpuMs, 1_000);
+    assertThat(follower.isFollowerShed(1_000)).isFalse();
+
+    followerMeter.recordBusyTime(100);
+
+    assertThat(follower.isFollowerShed(1_000)).isEqualTo(isShed);
+    assertThat(follower.isFollowerShed(7_000)).isFalse();
   }
 
   private void assertNoPacketLimit() {

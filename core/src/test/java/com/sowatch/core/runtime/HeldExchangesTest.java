@@ -259,6 +259,26 @@ class HeldExchangesTest {
   }
 
   /** Sends heartbeats as the replies say. The first has a demand, which admits the peer. */
+  @Test
+  void repetitionOfAnExchangeThatWaitsForASlowCommitIsNotDecidedAgain() {
+    commitDelayMs = 300;
+    startLeader();
+    submitHeartbeat(1, Role.VIEWER);
+    runFor(1_000);
+    replies.clear();
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      submitHeartbeat(2, Role.VIEWER);
+      runFor(100);
+    }
+    runFor(1_000);
+    assertThat(replies).hasSize(1);
+
+    submitHeartbeat(2, Role.VIEWER);
+    runFor(1_000);
+    assertThat(replies).hasSize(2);
+  }
+
   private void submitOffers(int peerId) {
     var offer =
         new Offer(80, 0, 0, 0, nowMs, new HoldingsUpdate(0, 0, true, List.of()), null, 0, 0, 0);

@@ -1,4 +1,5 @@
 package com.sowatch.tracker.udp;
+import com.sowatch.tracker.linux.Libc;
 
 import static com.sowatch.tracker.udp.MessageVector.IPPROTO_IP;
 import static com.sowatch.tracker.udp.MessageVector.IPPROTO_IPV6;
@@ -8,7 +9,7 @@ import static com.sowatch.tracker.udp.SocketAddresses.AF_INET6;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.source.net.LogThrottle;
-import com.sowatch.tracker.udp.Libc.Function;
+import com.sowatch.tracker.linux.Libc.Function;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;

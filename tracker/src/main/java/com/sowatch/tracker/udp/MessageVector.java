@@ -1,4 +1,5 @@
 package com.sowatch.tracker.udp;
+import com.sowatch.tracker.linux.Libc;
 
 import static com.sowatch.tracker.udp.SocketAddresses.AF_INET;
 

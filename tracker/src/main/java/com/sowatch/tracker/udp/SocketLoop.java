@@ -1,8 +1,9 @@
 package com.sowatch.tracker.udp;
+import com.sowatch.tracker.linux.Libc;
 
 import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.source.runtime.MonotonicClock;
-import com.sowatch.tracker.udp.Libc.Function;
+import com.sowatch.tracker.linux.Libc.Function;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;

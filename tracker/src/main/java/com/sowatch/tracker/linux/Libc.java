@@ -1,4 +1,4 @@
-package com.sowatch.tracker.udp;
+package com.sowatch.tracker.linux;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -22,13 +22,13 @@ import java.util.function.IntFunction;
  * register. As in the kernel, a failure returns the negated {@code errno}. Thread-safe.
  */
 @SuppressWarnings("restricted")
-final class Libc {
-  static final int EINTR = 4;
-  static final int EAGAIN = 11;
-  static final int EAFNOSUPPORT = 97;
+public final class Libc {
+  public static final int EINTR = 4;
+  public static final int EAGAIN = 11;
+  public static final int EAFNOSUPPORT = 97;
 
   /** The C functions. Each gets five arguments, and ignores those that it does not declare. */
-  enum Function {
+  public enum Function {
     SOCKET("socket"),
     BIND("bind"),
     GET_SOCKET_NAME("getsockname"),
@@ -40,6 +40,9 @@ final class Libc {
     CREATE_EVENT("eventfd"),
     READ_EVENT("eventfd_read"),
     WRITE_EVENT("eventfd_write"),
+    GET_CPU("sched_getcpu"),
+    GET_AFFINITY("sched_getaffinity"),
+    SET_AFFINITY("sched_setaffinity"),
     NICE("nice"),
     CLOSE("close");
 
@@ -66,11 +69,11 @@ final class Libc {
 
   private Libc() {}
 
-  static int call(Function function, long first, long second, long third) {
+  public static int call(Function function, long first, long second, long third) {
     return call(function, first, second, third, 0, 0);
   }
 
-  static int call(Function function, long first, long second, long third, long fourth, long fifth) {
+  public static int call(Function function, long first, long second, long third, long fourth, long fifth) {
     MemorySegment state = CALL_STATE.get();
     try {
       int result =
@@ -84,7 +87,7 @@ final class Libc {
   }
 
   /** Returns {@code result} unless it is a failure. */
-  static int checkResult(int result, String operation) throws IOException {
+  public static int checkResult(int result, String operation) throws IOException {
     if (result < 0) {
       throw new IOException("cannot " + operation + ": " + describeError(-result));
     }
@@ -92,16 +95,16 @@ final class Libc {
   }
 
   /** Returns zeroed memory in the processor's byte order. It is freed with the buffer. */
-  static ByteBuffer allocate(int byteCount) {
+  public static ByteBuffer allocate(int byteCount) {
     return ByteBuffer.allocateDirect(byteCount).order(ByteOrder.nativeOrder());
   }
 
   /** The caller keeps {@code buffer} reachable while the address is in use. */
-  static long getAddress(ByteBuffer buffer) {
+  public static long getAddress(ByteBuffer buffer) {
     return MemorySegment.ofBuffer(buffer).address();
   }
 
-  static String describeError(int errno) {
+  public static String describeError(int errno) {
     Linker linker = Linker.nativeLinker();
     MethodHandle strerror =
         linker.downcallHandle(

@@ -1,0 +1,2 @@
+/** Linux's system calls and CPU quotas. */
+package com.sowatch.tracker.linux;
