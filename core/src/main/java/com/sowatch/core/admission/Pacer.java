@@ -51,6 +51,7 @@ final class Pacer {
   private static final int MAX_ROUND_LOAD = 4;
 
   private static final int LOAD_WINDOW_MS = 2_000;
+  private static final int SATURATION_WINDOW_MS = 4_000;
   private static final int DEMAND_WINDOW_MS = 10_000;
 
   private final MovingRate load = new MovingRate(LOAD_WINDOW_MS);
@@ -66,6 +67,11 @@ final class Pacer {
 
   /** The viewers' exchanges a second before the current saturation. */
   private double viewerDemand;
+
+  // Of the current saturation: its length, its mean capacity, and the round that the queue holds.
+  private long saturatedMs;
+  private double saturatedCapacity;
+  private double reservedRoundMs;
 
   private double queueMs;
   private double saturatedRoundCount;
@@ -99,18 +105,15 @@ final class Pacer {
     queueMs += 1_000 * pacedCount / (MEMBER_LOAD * capacity) - elapsedMs;
     double roundShare = elapsedMs / Math.max(unpacedRoundMs, queueMs - BURST_MS);
     if (isSaturated) {
-      // Only the capacity arrives, so the queue alone would take minutes to hold every viewer.
-      double roundMs = computeRoundMs(capacity);
-      // Near the capacity, a saturation of under half a round is a burst that repetitions absorb.
-      if (roundMs > 1.2 * unpacedRoundMs || saturatedRoundCount > 0.5) {
-        queueMs = Math.max(queueMs, BURST_MS + roundMs);
-      }
+      reserveRound(capacity, elapsedMs);
       saturatedRoundCount += roundShare;
       queueMs +=
           BACKOFF_SHARE * unpacedRoundMs * roundShare * Math.max(1, 2 * saturatedRoundCount - 4);
     } else {
       saturatedRoundCount = Math.max(0, saturatedRoundCount - 2 * roundShare);
       viewerDemand = viewerRate.getPerSecond();
+      saturatedMs = 0;
+      reservedRoundMs = 0;
     }
     // An idle resource has no queue, whatever a burst, as after a pause, has reserved.
     boolean isIdle = !isSaturated && load.getPerSecond() < IDLE_LOAD * capacity;
@@ -144,6 +147,31 @@ final class Pacer {
         Math.min(spareRate, Math.max(MIN_JOINS_PER_SECOND, growthRate)),
         utilization,
         0);
+  }
+
+  /**
+   * Lengthens the queue to a whole round. Only the capacity arrives, so the queue alone would take
+   * minutes to hold every viewer. A processor's first estimates are noisy and too low, as new code
+   * paths are compiled, so the round follows their mean both ways.
+   */
+  private void reserveRound(double capacity, long elapsedMs) {
+    saturatedMs += elapsedMs;
+    double weight = (double) elapsedMs / Math.clamp(saturatedMs, 1, SATURATION_WINDOW_MS);
+    boolean isFirst = saturatedMs == elapsedMs || !Double.isFinite(saturatedCapacity);
+    saturatedCapacity = isFirst ? capacity : saturatedCapacity + weight * (capacity - saturatedCapacity);
+    double roundMs = computeRoundMs(saturatedCapacity);
+    if (reservedRoundMs > 0) {
+      queueMs -= Math.max(0, reservedRoundMs - roundMs);
+      reservedRoundMs = Math.min(reservedRoundMs, roundMs);
+    }
+    // Near the capacity, a saturation of under half a round is a burst that repetitions absorb.
+    // If a waiting crowd causes it, pacing the members for a round would only recur.
+    boolean hasCrowd = refusalRate.getPerSecond() > (1 - JOIN_LOAD) * saturatedCapacity;
+    boolean isLasting = roundMs > 1.2 * members.getRoundMs() || (saturatedRoundCount > 0.5 && !hasCrowd);
+    if (isLasting && queueMs < BURST_MS + roundMs) {
+      queueMs = BURST_MS + roundMs;
+      reservedRoundMs = roundMs;
+    }
   }
 
   /** Returns the exchanges a second that would arrive without the pace. */

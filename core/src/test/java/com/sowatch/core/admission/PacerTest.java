@@ -217,6 +217,22 @@ class PacerTest {
     assertThat(admission.paceMs()).isBetween(30_000, 35_000);
   }
 
+  @Test
+  void roundShrinksWhenTheFirstEstimateOfTheCapacityWasTooLow() {
+    addMembers(2 * MEMBER_CAPACITY);
+    capacity = Double.POSITIVE_INFINITY;
+    runSeconds(60, 0);
+    var sample = new TrafficSample();
+    sample.exchangeCount = 90;
+
+    assertThat(pacer.addSample(sample, 500, true, 60_100).paceMs()).isGreaterThan(15_000);
+    for (long nowMs = 60_200; nowMs < 63_000; nowMs += 100) {
+      admission = pacer.addSample(sample, 1_000, true, nowMs);
+    }
+
+    assertThat(admission.paceMs()).isBetween(8_000, 9_500);
+  }
+
   private void addMembers(int count) {
     for (int i = 0; i < count; i++) {
       dueCounts[i % (INTERVAL_MS / CYCLE_MS)]++;
