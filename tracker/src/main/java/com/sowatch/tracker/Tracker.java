@@ -1,5 +1,4 @@
 package com.sowatch.tracker;
-import com.sowatch.tracker.linux.CpuConfinement;
 
 import static java.util.Objects.requireNonNull;
 
@@ -34,6 +33,7 @@ import com.sowatch.tracker.control.ControlSettings;
 import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.RepeatingTask;
 import com.sowatch.tracker.control.SplitRealigner;
+import com.sowatch.tracker.linux.CpuConfinement;
 import com.sowatch.tracker.map.ControlMapCluster;
 import com.sowatch.tracker.map.MapService;
 import com.sowatch.tracker.metadata.MetadataRepair;
@@ -240,7 +240,10 @@ public final class Tracker implements AutoCloseable {
             plane.reportKeyIds(keys.listKeyIds());
           }
         };
-    addPart(new RepeatingTask("cpu-quota", Duration.ofSeconds(1), new CpuConfinement()::updateAffinity)).start();
+    addPart(
+            new RepeatingTask(
+                "cpu-quota", Duration.ofSeconds(1), new CpuConfinement()::updateAffinity))
+        .start();
     addPart(new RepeatingTask("key-reload", Duration.ofSeconds(1), reloadKeys)).start();
   }
 

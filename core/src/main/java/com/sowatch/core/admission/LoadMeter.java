@@ -93,7 +93,9 @@ public final class LoadMeter {
     backlogHandledCount = 0;
   }
 
-  /** Returns true at the end of each window in which the thread needed more CPU time than it got. */
+  /**
+   * Returns true at the end of each window in which the thread needed more CPU time than it got.
+   */
   boolean detectStarvation(long cpuMs, long nowMs) {
     if (nowMs - windowStartMs < STARVATION_WINDOW_MS) {
       return false;

@@ -158,16 +158,15 @@ final class Pacer {
     saturatedMs += elapsedMs;
     double weight = (double) elapsedMs / Math.clamp(saturatedMs, 1, SATURATION_WINDOW_MS);
     boolean isFirst = saturatedMs == elapsedMs || !Double.isFinite(saturatedCapacity);
-    saturatedCapacity = isFirst ? capacity : saturatedCapacity + weight * (capacity - saturatedCapacity);
+    saturatedCapacity =
+        isFirst ? capacity : saturatedCapacity + weight * (capacity - saturatedCapacity);
     double roundMs = computeRoundMs(saturatedCapacity);
     if (reservedRoundMs > 0) {
       queueMs -= Math.max(0, reservedRoundMs - roundMs);
       reservedRoundMs = Math.min(reservedRoundMs, roundMs);
     }
     // Near the capacity, a saturation of under half a round is a burst that repetitions absorb.
-    // If a waiting crowd causes it, pacing the members for a round would only recur.
-    boolean hasCrowd = refusalRate.getPerSecond() > (1 - JOIN_LOAD) * saturatedCapacity;
-    boolean isLasting = roundMs > 1.2 * members.getRoundMs() || (saturatedRoundCount > 0.5 && !hasCrowd);
+    boolean isLasting = roundMs > 1.2 * members.getRoundMs() || saturatedRoundCount > 0.5;
     if (isLasting && queueMs < BURST_MS + roundMs) {
       queueMs = BURST_MS + roundMs;
       reservedRoundMs = roundMs;

@@ -290,9 +290,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private void pauseReading(long nowMs) {
     // A follower fills no batch, and after a move its hint is on the path of each list.
     int pauseMs =
-        leaders.length == 0
-            ? Math.min(getReadPauseMs(), getReleaseIntervalMs())
-            : getReadPauseMs();
+        leaders.length == 0 ? Math.min(getReadPauseMs(), getReleaseIntervalMs()) : getReadPauseMs();
     long resumeMs = nowMs + pauseMs - Math.floorMod(scheduler.toSharedTime(nowMs), pauseMs);
     isReadPaused = true;
     transport.setReading(false);

@@ -46,8 +46,8 @@ public record Trackers(
    * @param routingDelay the longest time for a routing table to reach a leader
    * @param mapDelay the longest time for a map version to reach a leader
    * @param exchangeMicroseconds a serving thread's time for one acknowledged exchange
-   * @param processCores each tracker's CPU quota from the end of the warm-up, which also has to cover
-   *     replication and periodic tasks; null for none
+   * @param processCores each tracker's CPU quota from the end of the warm-up, which also has to
+   *     cover replication and periodic tasks; null for none
    * @param measuresSchedulingDelay false models trackers that do not adapt to that quota
    * @param coldCostFactor multiplies that time at a restart
    * @param compileTime after a restart, in which that factor falls to 1

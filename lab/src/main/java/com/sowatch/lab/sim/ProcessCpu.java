@@ -6,8 +6,8 @@ import com.sowatch.replication.SchedulingDelay;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The CPU quota of a simulated tracker, as one queue for its exchanges, its batches and its periodic
- * tasks. It applies from the start of scoring. The costs are those in journal/overload.md.
+ * The CPU quota of a simulated tracker, as one queue for its exchanges, its batches and its
+ * periodic tasks. It applies from the start of scoring. The costs are those in journal/overload.md.
  */
 final class ProcessCpu {
   /** Of one batch on one replica. */
@@ -42,7 +42,9 @@ final class ProcessCpu {
       return 0;
     }
     busyUntilMs =
-        Math.min(Math.max(busyUntilMs, (double) nowMs) + costMs / coreCount, (double) nowMs + MAX_DELAY_MS);
+        Math.min(
+            Math.max(busyUntilMs, (double) nowMs) + costMs / coreCount,
+            (double) nowMs + MAX_DELAY_MS);
     return busyUntilMs;
   }
 

@@ -138,7 +138,9 @@ final class SimulatedThread implements Scheduler, ClientTransport<SimulatedThrea
   private void chargeCpu(double exchangeCount) {
     long nowMs = node.wheel.getNowMs();
     double costMs = exchangeCount * node.limits.getExchangeCostMs(nowMs);
-    busyUntilMs = Math.max(Math.max(busyUntilMs, (double) nowMs) + costMs, node.cpu.chargeWork(costMs, nowMs));
+    busyUntilMs =
+        Math.max(
+            Math.max(busyUntilMs, (double) nowMs) + costMs, node.cpu.chargeWork(costMs, nowMs));
   }
 
   private void scheduleLoop() {

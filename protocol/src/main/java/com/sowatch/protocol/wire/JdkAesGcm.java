@@ -23,7 +23,8 @@ final class JdkAesGcm implements AesGcm {
   }
 
   @Override
-  public void encrypt(SessionKey key, byte[] datagram, int headerLength, byte[] plaintext, int length) {
+  public void encrypt(
+      SessionKey key, byte[] datagram, int headerLength, byte[] plaintext, int length) {
     try {
       initCipher(Cipher.ENCRYPT_MODE, key, datagram, headerLength);
       cipher.doFinal(plaintext, 0, length, datagram, headerLength + NONCE_BYTES);
@@ -33,7 +34,8 @@ final class JdkAesGcm implements AesGcm {
   }
 
   @Override
-  public boolean decrypt(SessionKey key, byte[] datagram, int headerLength, byte[] plaintext, int length) {
+  public boolean decrypt(
+      SessionKey key, byte[] datagram, int headerLength, byte[] plaintext, int length) {
     try {
       initCipher(Cipher.DECRYPT_MODE, key, datagram, headerLength);
       cipher.doFinal(datagram, headerLength + NONCE_BYTES, length + TAG_BYTES, plaintext, 0);

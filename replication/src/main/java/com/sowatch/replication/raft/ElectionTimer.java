@@ -1,6 +1,6 @@
 package com.sowatch.replication.raft;
-import com.sowatch.replication.SchedulingDelay;
 
+import com.sowatch.replication.SchedulingDelay;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -38,9 +38,12 @@ final class ElectionTimer {
       }
       // A starved process's probes would take the CPU time that its leader's messages need.
       long retryNanos =
-          minRetryNanos + SchedulingDelay.PROCESS.getTimeoutExtension().toNanos() / EXTENSION_DIVISOR;
+          minRetryNanos
+              + SchedulingDelay.PROCESS.getTimeoutExtension().toNanos() / EXTENSION_DIVISOR;
       TimeUnit.NANOSECONDS.sleep(
-          delayNanos > 0 ? delayNanos : ThreadLocalRandom.current().nextLong(retryNanos, 2 * retryNanos));
+          delayNanos > 0
+              ? delayNanos
+              : ThreadLocalRandom.current().nextLong(retryNanos, 2 * retryNanos));
     }
   }
 }

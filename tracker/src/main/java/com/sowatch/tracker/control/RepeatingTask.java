@@ -63,7 +63,8 @@ public final class RepeatingTask implements AutoCloseable {
           }
         }
         long waitMs =
-            SchedulingDelay.stretchInterval(interval.toMillis(), SchedulingDelay.PROCESS.getTypicalMs());
+            SchedulingDelay.stretchInterval(
+                interval.toMillis(), SchedulingDelay.PROCESS.getTypicalMs());
         if (wakeUps.tryAcquire(waitMs, TimeUnit.MILLISECONDS)) {
           wakeUps.drainPermits();
         }

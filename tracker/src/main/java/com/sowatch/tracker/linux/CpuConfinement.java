@@ -12,9 +12,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a process that has exhausted a small CPU quota on one processor. Linux gives a quota to
- * whichever processor asks first, and compares priorities only within each. On several, the compiler
- * therefore takes replication's time, and every wake-up waits for another period. Not thread-safe.
- * See journal/overload.md.
+ * whichever processor asks first, and compares priorities only within each. On several, the
+ * compiler therefore takes replication's time, and every wake-up waits for another period. Not
+ * thread-safe. See journal/overload.md.
  */
 public final class CpuConfinement {
   private static final Logger LOGGER = LoggerFactory.getLogger(CpuConfinement.class);
@@ -51,7 +51,9 @@ public final class CpuConfinement {
       isConfined = true;
       setAffinity(confinedMask);
       LOGGER.warn(
-          "The CPU quota of {} cores is exhausted; running only on processor {}", coreCount, processor);
+          "The CPU quota of {} cores is exhausted; running only on processor {}",
+          coreCount,
+          processor);
     }
   }
 

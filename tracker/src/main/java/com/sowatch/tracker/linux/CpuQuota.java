@@ -13,7 +13,8 @@ import java.util.List;
  * @param mountDirectory has the hierarchy of version 2, or a directory for each of version 1
  */
 record CpuQuota(Path membershipFile, Path mountDirectory) {
-  static final CpuQuota PROCESS = new CpuQuota(Path.of("/proc/self/cgroup"), Path.of("/sys/fs/cgroup"));
+  static final CpuQuota PROCESS =
+      new CpuQuota(Path.of("/proc/self/cgroup"), Path.of("/sys/fs/cgroup"));
 
   /** Returns the lowest quota of the process's group and its ancestors, or infinity. */
   double readCoreCount() throws IOException {
@@ -37,7 +38,10 @@ record CpuQuota(Path membershipFile, Path mountDirectory) {
     if (Files.exists(directory.resolve("cpu.max"))) {
       limit = readValue(directory, "cpu.max");
     } else if (Files.exists(directory.resolve("cpu.cfs_quota_us"))) {
-      limit = readValue(directory, "cpu.cfs_quota_us") + " " + readValue(directory, "cpu.cfs_period_us");
+      limit =
+          readValue(directory, "cpu.cfs_quota_us")
+              + " "
+              + readValue(directory, "cpu.cfs_period_us");
     }
     String[] quotaAndPeriod = limit.split(" ", -1);
     return quotaAndPeriod[0].equals("max") || quotaAndPeriod[0].equals("-1")

@@ -73,7 +73,8 @@ public final class Libc {
     return call(function, first, second, third, 0, 0);
   }
 
-  public static int call(Function function, long first, long second, long third, long fourth, long fifth) {
+  public static int call(
+      Function function, long first, long second, long third, long fourth, long fifth) {
     MemorySegment state = CALL_STATE.get();
     try {
       int result =

@@ -31,8 +31,10 @@ final class NettleAesGcm implements AesGcm {
     static final MethodHandle SET_KEY = findFunction("set_key", ADDRESS, ADDRESS);
     static final MethodHandle SET_IV = findFunction("set_iv", ADDRESS, JAVA_LONG, ADDRESS);
     static final MethodHandle UPDATE = findFunction("update", ADDRESS, JAVA_LONG, ADDRESS);
-    static final MethodHandle ENCRYPT = findFunction("encrypt", ADDRESS, JAVA_LONG, ADDRESS, ADDRESS);
-    static final MethodHandle DECRYPT = findFunction("decrypt", ADDRESS, JAVA_LONG, ADDRESS, ADDRESS);
+    static final MethodHandle ENCRYPT =
+        findFunction("encrypt", ADDRESS, JAVA_LONG, ADDRESS, ADDRESS);
+    static final MethodHandle DECRYPT =
+        findFunction("decrypt", ADDRESS, JAVA_LONG, ADDRESS, ADDRESS);
     static final MethodHandle DIGEST = findFunction("digest", ADDRESS, JAVA_LONG, ADDRESS);
   }
 
@@ -47,7 +49,8 @@ final class NettleAesGcm implements AesGcm {
   }
 
   @Override
-  public void encrypt(SessionKey sessionKey, byte[] datagram, int headerLength, byte[] plaintext, int length) {
+  public void encrypt(
+      SessionKey sessionKey, byte[] datagram, int headerLength, byte[] plaintext, int length) {
     try {
       MemorySegment ciphertext = startMessage(sessionKey, datagram, headerLength, length);
       MemorySegment input = MemorySegment.ofArray(plaintext).asSlice(0, length);
@@ -61,7 +64,8 @@ final class NettleAesGcm implements AesGcm {
   }
 
   @Override
-  public boolean decrypt(SessionKey sessionKey, byte[] datagram, int headerLength, byte[] plaintext, int length) {
+  public boolean decrypt(
+      SessionKey sessionKey, byte[] datagram, int headerLength, byte[] plaintext, int length) {
     try {
       MemorySegment ciphertext = startMessage(sessionKey, datagram, headerLength, length);
       MemorySegment output = MemorySegment.ofArray(plaintext).asSlice(0, length);
@@ -77,13 +81,14 @@ final class NettleAesGcm implements AesGcm {
   }
 
   /** Returns the ciphertext and the tag, whose bounds it has checked. */
-  private MemorySegment startMessage(SessionKey sessionKey, byte[] datagram, int headerLength, int length)
-      throws Throwable {
+  private MemorySegment startMessage(
+      SessionKey sessionKey, byte[] datagram, int headerLength, int length) throws Throwable {
     MemorySegment message = MemorySegment.ofArray(datagram);
     MemorySegment nonce = message.asSlice(headerLength, NONCE_BYTES);
     // A reply shares the key schedule of its request.
     long difference =
-        (key.getLong(0) ^ sessionKey.datagramHigh()) | (key.getLong(Long.BYTES) ^ sessionKey.datagramLow());
+        (key.getLong(0) ^ sessionKey.datagramHigh())
+            | (key.getLong(Long.BYTES) ^ sessionKey.datagramLow());
     if (!hasKey || difference != 0) {
       key.putLong(0, sessionKey.datagramHigh()).putLong(Long.BYTES, sessionKey.datagramLow());
       Functions.SET_KEY.invokeExact(context, MemorySegment.ofArray(key.array()));

@@ -1,7 +1,4 @@
 package com.sowatch.tracker.shard;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.util.concurrent.TimeUnit;
 
 import com.sowatch.core.Sender;
 import com.sowatch.core.admission.AdmissionController;
@@ -27,6 +24,8 @@ import com.sowatch.tracker.udp.BatchSocket;
 import com.sowatch.tracker.udp.LocalEndpoint;
 import com.sowatch.tracker.udp.SocketLoop;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -34,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,5 +1,4 @@
 package com.sowatch.tracker.udp;
-import com.sowatch.tracker.linux.Libc;
 
 import static com.sowatch.tracker.udp.MessageVector.IPPROTO_IP;
 import static com.sowatch.tracker.udp.MessageVector.IPPROTO_IPV6;
@@ -9,6 +8,7 @@ import static com.sowatch.tracker.udp.SocketAddresses.AF_INET6;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.source.net.LogThrottle;
+import com.sowatch.tracker.linux.Libc;
 import com.sowatch.tracker.linux.Libc.Function;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,10 +1,10 @@
 package com.sowatch.tracker.udp;
-import com.sowatch.tracker.linux.Libc;
 
 import static com.sowatch.tracker.udp.SocketAddresses.AF_INET;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.wire.Datagrams;
+import com.sowatch.tracker.linux.Libc;
 import java.nio.ByteBuffer;
 
 /**

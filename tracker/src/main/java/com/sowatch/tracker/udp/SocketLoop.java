@@ -1,8 +1,8 @@
 package com.sowatch.tracker.udp;
-import com.sowatch.tracker.linux.Libc;
 
 import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.source.runtime.MonotonicClock;
+import com.sowatch.tracker.linux.Libc;
 import com.sowatch.tracker.linux.Libc.Function;
 import java.io.IOException;
 import java.nio.ByteBuffer;
