@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness.processes import start_process
 from harness.script import IS_CONTROL, run_test
-from harness.waiting import SetupError
+from harness.waiting import SetupError, require_condition
 from cpu import read_cpu_seconds, set_affinity
 from topology import start_cluster, start_lab
 
@@ -57,6 +57,7 @@ def check_goodput():
         return lab.get_rate(key, start_second, end_second)
 
     normal_rate = get_rate("acknowledged_exchanges", 0, LIMIT_START_SECOND)
+    require_condition(normal_rate > 0, "no exchange was acknowledged before the limit")
     limited_rate = get_rate("acknowledged_exchanges")
     factor = session_count * cores_per_tracker
     limit_text = f"with 1/{session_count} of a CPU each, 1/{factor:.1f} of their former use"
