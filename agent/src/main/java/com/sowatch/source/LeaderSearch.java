@@ -197,7 +197,7 @@ final class LeaderSearch {
   private void adoptLeader(Endpoint sender) {
     silentAlternate = null;
     lossyAnswerCount =
-        timeoutCount > 0 && leader.equals(sender)
+        timeoutCount > 0 && leader.equals(sender) && !isLeaderHinted
             ? LOSS_MEMORY_COUNT
             : Math.max(0, lossyAnswerCount - 1);
     timeoutCount = 0;

@@ -2,6 +2,10 @@ package com.sowatch.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Route;
 import org.junit.jupiter.api.Test;
 
 /** A reply arrives after the exchange has been repeated at the successor. */
@@ -37,6 +41,24 @@ class LateReplyTest extends TrackerClientFixture {
     deliverReply(createAcknowledgement(getLastExchange(), 0));
 
     assertThat(findNextTargetIndex()).isOne();
+  }
+
+  @Test
+  void timeoutAtAFormerLeaderIsNoEvidenceOfLoss() {
+    registerLink();
+    request = REPAIR;
+    link.requestExchange(nowMs);
+    runFor(250);
+    var notLeader = new Refusal(RefusalReason.NOT_LEADER, 150);
+    deliverReply(
+        Reply.refuse(getLastExchange(), notLeader, new Route(0, 1, 1, REPLICAS.reversed())));
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+    sent.clear();
+
+    link.requestExchange(nowMs);
+    runFor(500);
+
+    assertThat(listTargetIndexes()).startsWith(2, 1);
   }
 
   private void acknowledgeAfterRepetition() {
