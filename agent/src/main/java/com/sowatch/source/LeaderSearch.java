@@ -81,6 +81,10 @@ final class LeaderSearch {
     return isAskingAlternate && lossyAnswerCount == 0;
   }
 
+  boolean hasAskedAlternate() {
+    return hasAskedAlternate;
+  }
+
   boolean isAwaitingAlternate() {
     return target.equals(silentAlternate);
   }

@@ -264,7 +264,9 @@ public final class TrackerClient {
   private void repeatIfUrgent(TrackerLink link, long timeMs) {
     Purpose purpose = link.pendingExchange == null ? null : link.pendingExchange.purpose();
     boolean isUrgent = isServer || purpose == Purpose.JOIN || purpose == Purpose.REPAIR;
-    int routineCount = link.schedule.isSparse() ? 2 : purpose == Purpose.REFRESH ? 3 : 1;
+    // After a recent loss, the first repetition has gone to the leader too.
+    int sparseCount = link.search.hasAskedAlternate() ? 2 : 3;
+    int routineCount = link.schedule.isSparse() ? sparseCount : purpose == Purpose.REFRESH ? 3 : 1;
     int attemptCount = isUrgent ? Integer.MAX_VALUE : routineCount;
     if (link.schedule.isRepetitionUseful(attemptCount, timeMs)) {
       link.schedule.requestSend(timeMs);

@@ -37,6 +37,17 @@ class SparseScheduleTest extends TrackerClientFixture {
   }
 
   @Test
+  void successorIsAskedAlsoAfterARecentLoss() {
+    runFor(intervalMs + 300);
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+    sent.clear();
+
+    runFor(intervalMs + 1_000);
+
+    assertThat(listTargetIndexes()).containsExactly(0, 0, 1);
+  }
+
+  @Test
   void completedPieceDoesNotAdvanceTheHeartbeat() {
     sent.clear();
     runFor(intervalMs - 1_000);

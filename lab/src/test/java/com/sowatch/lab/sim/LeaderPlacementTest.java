@@ -58,8 +58,8 @@ class LeaderPlacementTest {
   void plannedTransferLeavesNoNeedUnanswered() throws IOException {
     Measurements run = runScenario("pause_tracker, duration: 3s");
 
-    assertThat(sumSeries(run, Metric.UNANSWERED_NEEDS))
-        .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS) / 200);
+    assertThat(sumSeries(run, Metric.UNANSWERED_NEEDS) + sumSeries(run, Metric.POSTPONED_NEEDS))
+        .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS) / 100);
   }
 
   @ParameterizedTest
