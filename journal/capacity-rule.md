@@ -20,6 +20,10 @@ Two more faults came from reading.
 - A leader whose replies were late reported no exchanges, so that it would count as isolated. Its remembered cost for an exchange was then 0, which means "never overloaded". Only its datagram rate is hidden now.
 - While a tracker paces, its utilization is the demand and its rate the capacity. Their ratio overstated its cost, and the rate understated the shard. Costs are now capped at a utilization of 1, and moves use the demand.
 
+## On real trackers
+Six trackers in three zones, 12 shards and 20,000 modelled viewers, on one machine. One tracker was killed and restarted, and 70 s later a zone was killed. In a first run two shards lost their quorum: the lab had not given its trackers the scenario's zones.
+In the second, the zone's four shards went to four different survivors within 0.1 s of each other. List p99 was at most 275 ms, and no source expired. After the single tracker's loss it was 3.2 s, and 9 peers expired; see [leader-attribution.md](leader-attribution.md#reaching-the-successor).
+
 ## Not changed
 | Idea | Why not |
 |---|---|

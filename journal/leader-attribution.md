@@ -39,6 +39,10 @@ I found the last by printing each client's sequence of targets, timeouts and hin
 
 **Not built.** A field in the reply that names its sender would end the guessing, for new clients only. The datagram's source address cannot: over HTTPS there is none, and a wildcard socket may reply from another.
 
+## Reaching the successor
+With intervals of 10 s, a round has two attempts. After a recent loss, both went to the leader, so at least 1.6% of the clients met a dead leader twice and then waited 3.2 s. That was the list p99 after a tracker's loss.
+Such a round now has a third attempt. A timeout at a former leader also counted as a loss, which marked most clients after each restart. Both were found by reading, and are shown only by unit tests.
+
 ## Slow commits
 `load/slow_disks_and_dead_tracker` is the third fault. A commit then waits for the running sync and for its own, so about 1 s, which was also the limit from which a leader refused everything.
 

@@ -51,6 +51,15 @@ Rolling restarts of three trackers on one core each, with real processes and mod
 
 These trackers were about a sixth busy, or a third with the compiler. The generator had one core, which allowed no more load.
 
+The system test has 50,000 viewers and trackers that are a quarter busy. Both runs were valid, and passed:
+
+| Build | Lowest goodput in 10 s | Peers unacknowledged for over 15 s | List p99 |
+|---|---|---|---|
+| Polling viewers; two shards went to the tracker that had just restarted | 75% | 11 | 5.0 s |
+| Hints; a stopping tracker spreads its shards | 97% | 43 | 0.21 s |
+
+In the second, no source's echo ran out under one leader, and the server share did not rise. I traced the 43 to clients that [skipped the successor](leader-attribution.md#reaching-the-successor), but did not repeat the run after that fix.
+
 ## The simulator
 It charged a restarted tracker nothing, so it could not show the fault. An exchange now costs four times as much at a restart, falling to the usual cost over 20 s.
 `LeaderPlacementTest` restarts three half-busy trackers 7 s apart: viewers are paced with that cost, and not without it.

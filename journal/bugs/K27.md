@@ -29,4 +29,7 @@ The late commits end in explicit refusals, as promised. A new leader may not lis
 
 The large runs were not repeated. A survivor at its network's limit is a matter of sizing.
 
+**Later changes.** Leaders now refuse only from 2 s of late commits, and clients keep a leader that a hint has named ([leader-attribution.md](../leader-attribution.md)). The run above then expired 3 or 4 sources instead of about 200.
+Two filters that skewed the successors are gone ([capacity-rule.md](../capacity-rule.md)). Neither was tried at a large size.
+
 **Test.** `OverloadTest.successorWithLateCommitsExpiresNoSource`, an expected failure. `successorWithLateCommitsLeavesNoViewerWithoutASource` checks the promises in that run, which the expected failure would mask.
