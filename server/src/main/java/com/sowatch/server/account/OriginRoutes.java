@@ -39,6 +39,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -76,6 +78,14 @@ final class OriginRoutes implements AutoCloseable {
   private final MetadataCache metadata;
   private final OriginSigner signer;
   private final OriginMonitor monitor;
+
+  /**
+   * Signing a long title takes most of a second, for which a virtual thread would hold its carrier.
+   */
+  private final ExecutorService listExecutor =
+      Executors.newFixedThreadPool(
+          Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
+          Thread.ofPlatform().name("file-signer").daemon().factory());
 
   OriginRoutes(
       AccountConfig config,
@@ -145,6 +155,7 @@ final class OriginRoutes implements AutoCloseable {
   @Override
   public void close() {
     monitor.close();
+    listExecutor.shutdownNow();
   }
 
   private String computeSignatureTag(TitleOrigins origins, Instant expiry) {
@@ -251,14 +262,14 @@ final class OriginRoutes implements AutoCloseable {
       throw new HttpError(409, "tag is not the signature_tag of a current descriptor");
     }
     OriginFiles files = metadata.loadContent(key.digest).files();
+    List<URI> urls = key.signatureTag.isEmpty() ? List.of() : origins.urls();
     byte[] compressed =
         metadata.loadBytes(
             key,
             () ->
-                encodeFiles(
-                    piece < 0 ? files : files.selectPiece(request.entry.title(), piece),
-                    key.signatureTag.isEmpty() ? List.of() : origins.urls(),
-                    expiry));
+                piece < 0
+                    ? listExecutor.submit(() -> encodeFiles(files, urls, expiry)).get()
+                    : encodeFiles(files.selectPiece(request.entry.title(), piece), urls, expiry));
     if (acceptsGzip(request.call)) {
       request.call.setResponseHeader("Content-Encoding", "gzip");
       request.call.sendBytes(200, "application/json", compressed);
