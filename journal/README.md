@@ -49,6 +49,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [JRaft behind a narrow interface](replication.md)
 - [Restarting a replica whose disk cannot be trusted](replication-recovery.md)
 - [CPU for each committed entry](replication-speed.md)
+- [One sync for a tracker, and few wake-ups](group-commit.md)
 - [Races in a follower's catch-up](catch-up-races.md)
 - [The control plane](control-plane.md)
 - [Founding a cluster explicitly](explicit-founding.md)

@@ -1,5 +1,7 @@
 # CPU for each committed entry
 
+[group-commit.md](group-commit.md) has the later design, and changed the benchmark.
+
 ## Problem and method
 A tracker commits about 100 batches a second in each shard, three times over, so replication competes with ranking for the CPU.
 `replication/benchmark` runs three JVMs on loopback and one ext4 virtual disk: 12 groups, 100 entries/s each, 5 to 50 KB, which is 33 MB/s

@@ -20,7 +20,7 @@ So JRaft runs elections, replication and changes of members, and no JRaft type a
 
 ## Private members
 This page used to say that four private members were reached. The [catch-up fixes](catch-up-races.md) had made it ten, looked up by name at each use, some only in a rare race. There are now fifteen, all in `JraftInternals`,
-which resolves each by name and type when the first host starts.
+which resolves each by name and type when the first host starts. The [group commit](group-commit.md) has since added its queues, lock and read scanner, and seven members of the disruptor in `EventQueue`.
 
 | Class | Members |
 |---|---|
