@@ -2,7 +2,7 @@
 
 ## Problem
 2M viewers may use 5 cores on six trackers, of which about 0.6 are for replication. With 500,000 viewers, the event loops took 0.6 cores, the log threads 0.6 and the apply threads 0.25.
-The cost followed the number of entries, not their bytes: each woke about 38 threads on three nodes, and was synced three times.
+The cost followed the number of entries, not their bytes: each caused about 38 wake-ups on three nodes, and three syncs.
 
 ## Method
 `replication/benchmark load 12 20,20000` runs six JVMs on loopback and one ext4 virtual disk, with 12 shards and one idle group. Each leader proposes every 20 ms, 0.2 to 4 ms after a common tick, as serving threads do.
@@ -59,7 +59,7 @@ The event loops' gain is net of the work that they took over. One loop instead o
 
 ## Losing designs
 **MicroRaft 0.9** (d615aa3c, removed in 3f94725c) ran on the same transport and write-ahead log, with all groups on the event loop. Its `flush` blocks, so the prototype held acknowledgements back instead. Its clock ran eight times too fast, because its periods are whole seconds, and its broadcasts of the commit index were dropped.
-It is 0.25 cores cheaper, but it applied on the event loop and wrote no snapshots, which are 0.07 of that. Its event loop and log thread cost 0.56 against 0.63, so the price is in messages and syncs, not in the library.
+It is 0.25 cores cheaper, but it applied on the event loop and wrote no snapshots, which are 0.07 of that. Its event loop and log thread cost 0.58 against 0.63, so the price is in messages and syncs, not in the library.
 The rest is JRaft's timers. For under 4% of the budget, it would have needed a new wire format during a live upgrade, a migration of logs and snapshots, and every recovery rule again. It also repaired none of four replaced disks in an [earlier evaluation](replication.md).
 
 **Deferring one follower** (94e89349, removed in 4a934eda). The leader and its successor commit each entry, and the other follower gets one merged append with each heartbeat. Side by side on four shared cores, once each:
@@ -81,7 +81,7 @@ Each commit then waits for two particular disks instead of any two of three. Bus
 ## What remains
 | Cores | Part |
 |---|---|
-| 0.40 | 1,200 appends a second, at 330 µs for each round trip. The profile is flat: 22% kernel, 20% TLS, and no Java method above 4%. Each step runs on cold caches |
+| 0.40 | 1,200 appends a second, at 330 µs for each round trip. The profile is flat: 22% kernel, 17% TLS, and no Java method above 4%. Each step runs on cold caches |
 | 0.23 | Log: half is in the kernel |
 | 0.08 | JRaft's timers and the election timers |
 | 0.09 | Applying, snapshots and the collector |

@@ -35,12 +35,6 @@ public interface StateMachine {
   void onLeaderStop();
 
   /**
-   * Says whether this replica is likely to lead next, so that it can prepare. Runs on another
-   * thread than the apply thread, one call at a time, and may block.
-   */
-  default void setStandby(boolean isStandby) {}
-
-  /**
    * Precedes a transfer of the leadership, which fails the proposals that are then pending. The
    * transfer may also fail, with no further call. Runs on another thread than the apply thread.
    *

@@ -2,7 +2,6 @@ package com.sowatch.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.sowatch.replication.raft.RaftReplicas;
 import java.time.Duration;
@@ -42,16 +41,11 @@ class LeadershipTransferTest extends ClusterFixture {
   }
 
   @Test
-  void transferPreparesTheTargetAndThenTheLeader() throws Exception {
+  void transferPreparesTheLeaderButDoesNotDependOnIt() throws Exception {
     List<String> calls = new CopyOnWriteArrayList<>();
     for (int nodeId : TestCluster.FOUNDER_IDS) {
       var state =
           new RecordingStateMachine() {
-            @Override
-            public void setStandby(boolean isStandby) {
-              calls.add("standby " + nodeId + " " + isStandby);
-            }
-
             @Override
             public CompletableFuture<?> prepareTransfer() {
               calls.add("transfer " + nodeId + " " + (getLeaderTerm() != NOT_LEADING));
@@ -66,10 +60,6 @@ class LeadershipTransferTest extends ClusterFixture {
 
     cluster.moveLeadership(2);
 
-    assertThat(calls).containsSubsequence("standby 2 true", "transfer 1 true");
-    cluster.getNode(3).replica().setSuccessor(3);
-    await().until(() -> calls.getLast().equals("standby 3 true"));
-    cluster.getNode(3).replica().setSuccessor(1);
-    await().until(() -> calls.getLast().equals("standby 3 false"));
+    assertThat(calls).contains("transfer 1 true");
   }
 }

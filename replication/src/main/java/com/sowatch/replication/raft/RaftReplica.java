@@ -173,7 +173,9 @@ public final class RaftReplica implements Replica {
   @Override
   public void setSuccessor(int nodeId) {
     preVotes.setSuccessor(nodeId);
-    host.workers().execute(() -> updateStandby(false));
+    if (preVotes.isSuccessor()) {
+      host.workers().execute(this::openConnections);
+    }
   }
 
   @Override
@@ -236,17 +238,9 @@ public final class RaftReplica implements Replica {
     recovery.confirmHosts(hostIds);
   }
 
-  /** Blocks while the state machine prepares. */
-  synchronized void updateStandby(boolean isTransferTarget) {
-    boolean isStandby = isTransferTarget || preVotes.isSuccessor();
-    try {
-      if (isStandby) {
-        members.openConnections(Peers.toNodeIds(node.getConfiguration().listPeers()));
-      }
-      stateMachine.setStandby(isStandby);
-    } catch (RuntimeException e) {
-      quarantine.enter("the state machine failed", e);
-    }
+  /** Prepares this replica to lead. May wait for the node's lock. */
+  void openConnections() {
+    members.openConnections(Peers.toNodeIds(node.getConfiguration().listPeers()));
   }
 
   NodeImpl getNode() {

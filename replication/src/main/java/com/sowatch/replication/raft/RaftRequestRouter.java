@@ -198,7 +198,7 @@ public final class RaftRequestRouter {
   private CompletableFuture<byte[]> handlePrepareToLead(int senderId, byte[] request) {
     RaftReplica replica = findReplica(new String(request, UTF_8), senderId);
     return runBlocking(() -> {
-      replica.updateStandby(true);
+      replica.openConnections();
       return completedFuture(new byte[0]);
     });
   }
