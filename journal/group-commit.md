@@ -90,7 +90,8 @@ The remaining lever is `batch_interval_ms`, which trades against the list's p99.
 
 ## Idle trackers
 Six idle trackers with 12 shards took 0.37 cores after this change, about 0.15 of it heartbeats. No control thread took more than 0.03. The map's tasks now wake at a change of the control table instead of polling it up to 50 times a second, and control requests skip one thread.
-IDLE_RESULT
+That removed a tenth of the wake-ups, 5,600 to 5,000 a second, but the CPU was 0.37 cores again (one run each, on a busy machine).
+The rest is mostly about 190 control requests a second. Announcements, pings and clock probes go from every tracker to every other, so they will matter at 30 trackers.
 
 ## Isolation from load
 Serving threads run at a higher nice value, and their replies at a lower socket priority. With a single event loop for Raft, three more things had to stay off it:
@@ -99,7 +100,8 @@ Serving threads run at a higher nice value, and their replies at a lower socket 
 - TLS handshakes have their own threads.
 - An append whose group's lock is held, as during the sync of a vote, moves to a worker. Without that, `DiskFaultTest.slowVoteWriteDoesNotBlockTheEventLoop` fails.
 
-With eight busy loops at that nice value on the benchmark's four cores, a killed node's groups had leaders after 0.24 to 0.28 s, and after 0.86 to 1.11 s in JVMs that had just started. A paused node's took 1.05 to 1.18 s, which is the [timeout for a live process](failover.md).
+With twelve busy loops at that nice value on the four cores of the benchmark, no leader changed in 45 s. Commit p99 was 15 ms, and 163 ms in the first 10 s.
+With eight busy loops, a killed node's groups had leaders after 0.24 to 0.28 s, and after 0.86 to 1.11 s in JVMs that had just started. A paused node's took 1.05 to 1.18 s, which is the [timeout for a live process](failover.md).
 
 ## Power loss
 `WriteAheadLogTest` models lost writes. For real ones, a host with four groups of one member wrote as fast as it could to ext4 on a loop device, which was then shut down without a flush of its journal. No other replica could hide a loss.
