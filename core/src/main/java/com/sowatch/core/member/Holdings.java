@@ -35,9 +35,6 @@ public final class Holdings {
   /** The epoch's number is in the high bits of the flags. */
   private static final int EPOCH_SHIFT = Byte.SIZE - RetentionEpoch.NUMBER_BITS;
 
-  /** Up to this many, a scan without branches beats a binary search. */
-  private static final int MAX_SCANNED_RANGE_COUNT = 8;
-
   private static final RowLayout.Segment SEGMENT = MemberLayout.HOLDINGS;
   private static final ListColumn RANGES = SEGMENT.addList(MemberLayout.RANGE_COUNT_BITS);
   private static final FlagColumn HAS_RECORD = SEGMENT.addFlag();
@@ -116,11 +113,8 @@ public final class Holdings {
       boolean isHeld = Objects.requireNonNull(titleSets.get(source)).containsTitle(titleId);
       return isHeld ? Limits.MAX_PIECE_COUNT : piece;
     }
-    long[] ranges = rows.getArray(source, RANGES);
-    int offset = rows.getOffset(source, RANGES);
-    long limit = PieceRanges.packRange(titleId, piece + 1, 0);
-    int count = countRangesBelow(ranges, offset, getRangeCount(source), limit);
-    long range = count == 0 ? 0 : ranges[offset + count - 1];
+    int index = countRangesBelow(source, PieceRanges.packRange(titleId, piece + 1, 0)) - 1;
+    long range = index < 0 ? 0 : getRange(source, index);
     return PieceRanges.getTitleId(range) == titleId
         ? Math.max(piece, PieceRanges.getEnd(range))
         : piece;
@@ -132,11 +126,7 @@ public final class Holdings {
 
   /** Returns the index of the first range whose title id is at least {@code titleId}. */
   public int findFirstIndex(int peer, int titleId) {
-    return countRangesBelow(
-        rows.getArray(peer, RANGES),
-        rows.getOffset(peer, RANGES),
-        getRangeCount(peer),
-        PieceRanges.packRange(titleId, 0, 0));
+    return countRangesBelow(peer, PieceRanges.packRange(titleId, 0, 0));
   }
 
   public int countRanges(int peer, int titleId) {
@@ -283,15 +273,10 @@ public final class Holdings {
   }
 
   /** {@code limit} has an end of 0, so it equals no range. */
-  private static int countRangesBelow(long[] ranges, int offset, int count, long limit) {
-    if (count > MAX_SCANNED_RANGE_COUNT) {
-      return -Arrays.binarySearch(ranges, offset, offset + count, limit) - 1 - offset;
-    }
-    int belowCount = 0;
-    for (int i = 0; i < count; i++) {
-      belowCount += (int) ((ranges[offset + i] - limit) >>> (Long.SIZE - 1));
-    }
-    return belowCount;
+  private int countRangesBelow(int peer, long limit) {
+    int offset = rows.getOffset(peer, RANGES);
+    long[] ranges = rows.getArray(peer, RANGES);
+    return -Arrays.binarySearch(ranges, offset, offset + getRangeCount(peer), limit) - 1 - offset;
   }
 
   private Holding unpackHolding(int peer, int titleId) {
