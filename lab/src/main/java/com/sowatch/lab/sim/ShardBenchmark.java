@@ -1,12 +1,10 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.lab.baseline.Policy;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
 import com.sowatch.lab.workload.World;
-import com.sowatch.protocol.TrackerDirectory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
@@ -14,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -75,13 +72,8 @@ public final class ShardBenchmark {
     try (var input = FileChannel.open(file)) {
       trace = input.map(FileChannel.MapMode.READ_ONLY, 0, input.size());
     }
-    var endpoints =
-        Collections.nCopies(scenario.trackers().shards(), List.of(TrackerNode.getEndpoint(0)));
-    var routing = new RoutingTable(new TrackerDirectory(1, endpoints), Map.of());
     List<ShardReplay> replays =
-        Stream.generate(() ->
-                new ShardReplay(
-                    trace.duplicate(), World.createWorld(scenario, SEED).getMap(0), routing))
+        Stream.generate(() -> new ShardReplay(trace.duplicate(), World.createWorld(scenario, SEED)))
             .limit(copyCount)
             .toList();
     ShardReplay first = replays.getFirst();

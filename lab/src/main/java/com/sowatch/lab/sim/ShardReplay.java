@@ -9,13 +9,18 @@ import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.shard.Shard;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.lab.network.HostIdentity;
+import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.wire.PlaintextCodec;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +62,13 @@ final class ShardReplay {
   private final @Nullable Reply[] replies = new Reply[GROUP_SIZE];
   private int queuedCount;
 
-  ShardReplay(ByteBuffer trace, Topology topology, RoutingTable routing) {
+  ShardReplay(ByteBuffer trace, World world) {
     this.trace = trace;
-    this.topology = topology;
-    this.routing = routing;
+    topology = world.getMap(0);
+    var endpoints =
+        Collections.nCopies(
+            world.scenario().trackers().shards(), List.of(TrackerNode.getEndpoint(0)));
+    routing = new RoutingTable(new TrackerDirectory(1, endpoints), Map.of());
     trace.get();
     startMs = trace.getLong();
     nowMs = startMs;
