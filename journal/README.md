@@ -113,6 +113,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [An independent check of the failover protocol](failover-check.md)
 - [A review of lease windows, times to return and traversal](windows-and-traversal-review.md)
 - [Viewers per tracker core](tracker-speed.md)
+- [A shard's state in flat tables](flat-tables.md)
 - [Running on many machines](scale.md)
 - [The baseline commit](baseline.md)
 - [What release 0.1 measured](release-results.md)

@@ -19,7 +19,7 @@ one table for each shard, not three.
 
 The costs: a leader holds its members twice; a heartbeat rewrites the peer's whole record (about 40 bytes) where a delta would be
 about 24 (a server's record, which is large, is patched: see [tracker-speed.md](tracker-speed.md#a-new-title)); and a takeover starts with one pass over the table. That pass builds no ranking index, because a new leader may list nobody
-until they have echoed it: peers enter the index as their heartbeats arrive. A successor now [makes that pass in advance](failover.md#a-faster-failover).
+until they have echoed it: peers enter the index as their heartbeats arrive. A successor made that pass [in advance](failover.md#a-faster-failover) until [the tables became flat](flat-tables.md#the-standby).
 
 ## Retention across leaders
 Holdings must outlast 5 minutes of silence, and a heartbeat that changes nothing is not logged. Each new leader therefore restarted the 330 s of every record, and a shard whose terms were all shorter
