@@ -228,9 +228,12 @@ def play_in_browser(cell: Cell, url: str) -> Result:
 
 
 def time_ffmpeg(url: str, start_s: float, seconds: int) -> float:
-    """Returns the time to the first frame. Then ffmpeg reads its lowest rendition at full speed."""
+    """Returns the time to the first frame. Then ffmpeg reads its lowest rendition at full speed.
+
+    It plays the MPD, because its HLS reader decodes garbage after a seek in fragmented MP4.
+    """
     command = (
-        f"ffmpeg -v error -nostdin -ss {start_s} -i {url}master.m3u8 -map 0:v:0 -map 0:a:0"
+        f"ffmpeg -v error -xerror -nostdin -ss {start_s} -i {url}stream.mpd -map 0:v:0 -map 0:a:0"
         f" -t {seconds} -flush_packets 1 -f framecrc -"
     )
     start_time = time.monotonic()

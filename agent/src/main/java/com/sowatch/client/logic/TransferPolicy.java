@@ -174,10 +174,7 @@ final class TransferPolicy {
     if (isReplacementTooLate(job, attempt, nowMs)) {
       return Reason.REPLACEMENT_TOO_LATE;
     }
-    // A player's first choice may exceed the link. It aborts that itself, and a comparison finds a
-    // slow source.
-    if (isLinkLimited(job, attempt, nowMs)
-        || (job.isOnDemand() && !link.isMeasured() && attempt.getBytesPerMs() > 0)) {
+    if (isLinkLimited(job, attempt, nowMs) || mayExceedLink(job, attempt)) {
       return Reason.LINK_LIMITED;
     }
     if (attempt.getBytesPerMs() > 0) {
@@ -284,6 +281,16 @@ final class TransferPolicy {
         && (slackMs < 0
             || (isContended
                 && slackMs > link.estimateSwitchMs() + 2 * Attempt.MIN_SAMPLE_INTERVAL_MS));
+  }
+
+  /**
+   * A player may choose more than its link carries, and aborts that itself. Restarting the segment
+   * would only delay it, and a comparison still finds a slow server.
+   */
+  private boolean mayExceedLink(PieceJob job, Attempt attempt) {
+    return job.isOnDemand()
+        && attempt.getBytesPerMs() > 0
+        && (!link.isMeasured() || (link.isSlow() && attempt.getTransfer().getSource().isServer()));
   }
 
   /** Returns whether the viewer's other requests may have caused the failure of {@code reason}. */
