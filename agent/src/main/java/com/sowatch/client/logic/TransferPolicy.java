@@ -290,7 +290,9 @@ final class TransferPolicy {
   private boolean mayExceedLink(PieceJob job, Attempt attempt) {
     return job.isOnDemand()
         && attempt.getBytesPerMs() > 0
-        && (!link.isMeasured() || (link.isSlow() && attempt.getTransfer().getSource().isServer()));
+        && (!link.isMeasured()
+            || ((link.isSlow() || link.getTransferCount() > 1)
+                && attempt.getTransfer().getSource().isServer()));
   }
 
   /** Returns whether the viewer's other requests may have caused the failure of {@code reason}. */
