@@ -3,7 +3,6 @@ package com.sowatch.client.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Title;
-import com.sowatch.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** The demo's first two viewers, with its original timing: joins 2 s apart, and no lead. */
@@ -22,7 +21,6 @@ class CloseFollowerTest extends ClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("K30")
   void followerLeavesItsServerForAViewerTwoSecondsAhead() {
     assertThat(countPeerPieces(2_000, false)).isPositive();
   }
