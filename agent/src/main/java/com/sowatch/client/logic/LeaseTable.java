@@ -126,7 +126,7 @@ final class LeaseTable implements SourceSelector {
   }
 
   /** A shard gives its cheaper sources the longer leads. */
-  private static boolean isPreferred(LeasedSource lease, LeasedSource other, Urgency urgency) {
+  static boolean isPreferred(LeasedSource lease, LeasedSource other, Urgency urgency) {
     return lease.isServer() == other.isServer()
         ? lease.schedule.getLeadMs() > other.schedule.getLeadMs()
         : lease.isServer() == (urgency == Urgency.CRITICAL);
@@ -158,7 +158,19 @@ final class LeaseTable implements SourceSelector {
 
   @Override
   public int getSourceCount() {
-    return (int) leases.stream().filter(lease -> !lease.isDropped).count();
+    int sourceCount = 0;
+    for (LeasedSource lease : leases) {
+      sourceCount += lease.isDropped ? 0 : 1;
+    }
+    return sourceCount;
+  }
+
+  List<LeasedSource> getLeases() {
+    return leases;
+  }
+
+  boolean isReplacementNeeded() {
+    return isReplacementNeeded;
   }
 
   @Override

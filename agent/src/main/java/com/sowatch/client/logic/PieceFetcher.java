@@ -73,6 +73,14 @@ public final class PieceFetcher {
     throw new IllegalStateException("followReaders has not been called for the current playback");
   }
 
+  @Nullable JobQueue getQueue() {
+    return queue;
+  }
+
+  void countEmulatedPiece() {
+    usage.countEmulatedPiece();
+  }
+
   boolean isAwaitedByReader(int piece) {
     return queue instanceof ReaderQueue readerQueue && readerQueue.isAwaited(piece);
   }

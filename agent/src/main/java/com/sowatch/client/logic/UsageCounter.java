@@ -60,6 +60,10 @@ final class UsageCounter {
     return isMissed;
   }
 
+  void countEmulatedPiece() {
+    pieceCount++;
+  }
+
   void clearWaits() {
     abandonedWaits = List.of();
   }

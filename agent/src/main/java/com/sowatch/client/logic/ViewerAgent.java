@@ -53,6 +53,7 @@ public final class ViewerAgent {
   private final ListRequester requester;
   private final TrackerClient client;
   private final @Nullable Copier copier;
+  private @Nullable TransferEmulator emulator;
 
   /** The transfer that has completed a piece since the previous poll. */
   private @Nullable Transfer acceptedTransfer;
@@ -153,6 +154,7 @@ public final class ViewerAgent {
    * Joins a title or seeks in it: the playback time of {@code piece} is now, and later ones follow.
    */
   public void play(Title title, int piece, long nowMs) {
+    addEmulatedPieces(nowMs);
     leaseTable.timing.setMinLeadMs(0);
     fetcher.play(title, piece, nowMs);
     requester.setTitle(title, nowMs);
@@ -221,12 +223,14 @@ public final class ViewerAgent {
 
   /** Stops playing and frees the viewer's leases. It goes on serving its cache. */
   public void stop(long nowMs) {
+    addEmulatedPieces(nowMs);
     fetcher.stop(nowMs);
     requester.setTitle(null, nowMs);
   }
 
   /** Stops playing and serving. The next poll tells the trackers; polling further is optional. */
   public void leave(long nowMs) {
+    addEmulatedPieces(nowMs);
     fetcher.stop(nowMs);
     requester.leave(nowMs);
   }
@@ -276,6 +280,17 @@ public final class ViewerAgent {
   /** Declares that the environment can be a relay. The viewer offers that while it is open. */
   public void enableRelaying() {
     connectivity.relayCapacity.enable();
+  }
+
+  /** For load generators, which {@link #play}. See {@link TransferEmulator}. */
+  public void emulateTransfers(TransferEmulator.Environment environment) {
+    emulator = new TransferEmulator(fetcher, leaseTable, environment);
+  }
+
+  private void addEmulatedPieces(long nowMs) {
+    if (emulator != null) {
+      emulator.addArrivedPieces(nowMs);
+    }
   }
 
   /** Makes the viewer fetch over TCP only, and upload nothing. */
@@ -355,7 +370,7 @@ public final class ViewerAgent {
     long nextMs = Math.min(paths.poll(nowMs), punches.poll(nowMs));
     leaseTable.updatePaths(nowMs);
     fetcher.setUploading(client.getSlotCount() > 0);
-    nextMs = Math.min(nextMs, fetcher.poll(nowMs));
+    nextMs = Math.min(nextMs, emulator == null ? fetcher.poll(nowMs) : emulator.poll(nowMs));
     reportAcceptedPiece(nowMs);
     nextMs = Math.min(nextMs, leaseTable.getRetryMs());
     nextMs = Math.min(nextMs, copier == null ? nextMs : copier.poll(nowMs));

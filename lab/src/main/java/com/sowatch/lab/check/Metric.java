@@ -40,6 +40,9 @@ public enum Metric {
   TRANSFERS,
   /** Protocol viewers' transfers that were computed from their source's rate. */
   COMPUTED_TRANSFERS,
+
+  /** Pieces that protocol viewers got without a transfer. */
+  EMULATED_PIECES,
   REFUSED_TRANSFERS,
   /** Transfers that failed for another reason, or were cancelled. */
   INCOMPLETE_TRANSFERS,

@@ -20,7 +20,7 @@ public final class HostPrefetcher {
 
   private static final String HOST_PATHS =
       """
-      identity.address clock runAhead downlink.downloads probe profile inventory.reportedRuns.*
+      identity.address clock downlink.downloads probe profile inventory.reportedRuns.*
       inventory.expiringKeys inventory.listener recorder.cache.ranges
       recorder.playback.fetches.records.* inventory.recentPieces.bounds
       inventory.pinnedStartPieces inventory.retention.entries router.entries
@@ -32,7 +32,8 @@ public final class HostPrefetcher {
           """
           logic.agent.fetcher.link logic.agent.fetcher.queue.jobs
           logic.agent.fetcher.runner.suspects.suspects logic.agent.fetcher.runner.history
-          logic.agent.paths.connectors.* logic.agent.punches logic.agent.connectivity
+          logic.agent.paths.connectors.* logic.agent.punches
+          logic.agent.connectivity logic.agent.emulator
           logic.agent.leaseTable.timing logic.agent.leaseTable.leases.*.assignment.ticket.window
           logic.agent.leaseTable.leases.*.schedule.window logic.agent.requester.membership
           logic.agent.client.links.*.schedule logic.agent.client.links.*.share
@@ -56,15 +57,6 @@ public final class HostPrefetcher {
           ViewerHost.class,
           "uplink.uploads.* uplink.gate.slots.* inventory.recentPieces inventory.otherPieces"
               + " profile identity.address clock");
-
-  private final Prefetcher.Node departures =
-      prefetcher.defineGraph(
-          RunAhead.Departure.class,
-          """
-          exchange.offer.update.holdings.*.items exchange.demand exchange.usage.leases.*
-          viewer.identity.address viewer.recorder.links.records.* viewer.recorder.cache.ranges
-          viewer.recorder.lists.leases.records.*
-          """);
 
   private HostPrefetcher() {}
 
@@ -102,8 +94,6 @@ public final class HostPrefetcher {
   private void addRoots(Object task, long timeMs) {
     if (task instanceof HostGroup.ReplyDelivery delivery) {
       addViewer(delivery.group().hosts.findBySerial(delivery.peerId()));
-    } else if (task instanceof RunAhead.Departure) {
-      departures.addObject(task);
     } else if (task instanceof HostGroup.LogicCall call) {
       addViewer(call.group().hosts.findBySerial(call.peerId()));
     } else if (task instanceof HostGroup.MessageDelivery delivery) {

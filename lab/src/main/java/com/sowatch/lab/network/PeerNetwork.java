@@ -65,7 +65,6 @@ final class PeerNetwork {
 
   void sendPunch(ViewerHost sender, Endpoint target, long leaseId, boolean isHopLimited) {
     countEvent(Metric.PUNCHES);
-    sender.runAhead.expectInput();
     if (isHopLimited) {
       sender.translateOutbound(target);
     } else {
@@ -75,7 +74,6 @@ final class PeerNetwork {
 
   void openPath(ViewerHost viewer, Path path) {
     countEvent(Metric.PATHS);
-    viewer.runAhead.expectInput();
     var connection = new Connection(viewer, path, group.takeTransferId());
     path.setAttachment(connection);
     handshakesById.put(connection.id, connection);
@@ -127,7 +125,7 @@ final class PeerNetwork {
     }
     switch (packet.kind()) {
       case PUNCH -> {
-        host.logic.onPunch(packet.value(), packet.origin(), host.getLogicTime(nowMs));
+        host.logic.onPunch(packet.value(), packet.origin(), host.getLocalTime(nowMs));
         host.poll(nowMs);
       }
       case QUIC_HELLO -> acceptHandshake(host, packet, Packet.Kind.QUIC_ACCEPT);
@@ -138,7 +136,7 @@ final class PeerNetwork {
         if (connection != null && connection.viewer == host) {
           handshakesById.remove(connection.id);
           connection.endpointHashes = packet.value();
-          host.logic.onPathOpened(connection.path, host.getLogicTime(nowMs));
+          host.logic.onPathOpened(connection.path, host.getLocalTime(nowMs));
           host.poll(nowMs);
         }
       }

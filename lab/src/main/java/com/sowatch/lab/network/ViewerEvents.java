@@ -7,11 +7,13 @@ import com.sowatch.lab.scenario.TimelineEvent;
 import com.sowatch.lab.scenario.ViewerEvent;
 import com.sowatch.lab.workload.ViewerProfile;
 import com.sowatch.lab.workload.World;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Applies the timeline's viewer events to one host group. */
 final class ViewerEvents {
   private static final int MAX_REPLACEMENT_DRAW_COUNT = 1_000;
+  private static final int SOURCE_CHECK_INTERVAL_MS = 1_000;
 
   private final HostGroup group;
   private final World world;
@@ -28,6 +30,23 @@ final class ViewerEvents {
       if (event instanceof ViewerEvent viewerEvent) {
         group.wheel.schedule(
             world.scenario().getStartMs(event), nowMs -> selectViewers(viewerEvent, nowMs));
+      }
+      if (world.scenario().protocolViewerShare() > 0) {
+        long spanMs = event instanceof ViewerEvent spread ? spread.over().toMillis() : 0;
+        for (long offsetMs = 0; offsetMs <= spanMs; offsetMs += SOURCE_CHECK_INTERVAL_MS) {
+          group.wheel.schedule(
+              world.scenario().getStartMs(event) + offsetMs + SOURCE_CHECK_INTERVAL_MS,
+              this::checkEmulatedSources);
+        }
+      }
+    }
+  }
+
+  /** A viewer that emulates transfers would otherwise notice a fault at its next exchange only. */
+  private void checkEmulatedSources(long nowMs) {
+    for (ViewerHost viewer : List.copyOf(group.viewers)) {
+      if (viewer.downlink.hasLostEmulatedSource()) {
+        viewer.poll(nowMs);
       }
     }
   }
@@ -77,9 +96,8 @@ final class ViewerEvents {
   }
 
   private void applyEvent(ViewerEvent event, ViewerHost viewer, long nowMs) {
-    long resumeMs = Math.max(viewer.pauseEndMs, viewer.runAhead.getReachedMs() + 1);
-    if (nowMs < resumeMs) {
-      scheduleEvent(event, viewer, resumeMs);
+    if (nowMs < viewer.pauseEndMs) {
+      scheduleEvent(event, viewer, viewer.pauseEndMs);
       return;
     }
     switch (event) {

@@ -59,9 +59,13 @@ final class ProtocolViewerTest {
   }
 
   @Test
-  void mostTransfersOfProtocolViewersAreComputed() {
-    assertThat(MIXED.at("/totals/computed_transfers").asLong())
+  void mostPiecesOfProtocolViewersAreEmulatedOrComputed() {
+    long emulatedCount = MIXED.at("/totals/emulated_pieces").asLong();
+    long computedCount = MIXED.at("/totals/computed_transfers").asLong();
+
+    assertThat(emulatedCount + computedCount)
         .isGreaterThan(FULL.at("/totals/transfers").asLong() / 2);
+    assertThat(emulatedCount).isGreaterThan(computedCount);
   }
 
   @Test
