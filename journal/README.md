@@ -69,6 +69,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Checking stored pieces without hashing every upload](piece-integrity.md)
 - [The path of a piece: uploads, downloads and readers](byte-path.md)
 - [HLS and DASH titles](adaptive-streaming.md)
+- [Verifying and delivering less than a piece](blocks.md)
 - [A server's memory, its scans, and threads that die](content-directory.md)
 - [The SDK on Java 17 without JVM options](sdk-java-17.md)
 - [Review of the source and viewer logic](protocol-review.md)

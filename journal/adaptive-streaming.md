@@ -30,6 +30,8 @@ an audio segment that ffmpeg did not write.
 
 ## What a player measures
 
+[Blocks](blocks.md) have since replaced the pacing and the waits below, and `tools/benchmark-players` this benchmark.
+
 `tools/benchmark-adaptive-streaming`: headless Chromium, renditions of 0.8, 2.5 and 5 Mbit/s with separate audio, 4 s segments, `tc` on loopback. One run for each cell.
 
 On 20, 2, 2 and 20 Mbit/s for 40 s each, both players switched up and down, stalled for under 0.01 s, started in 2.4 s and sought in 3.1 to 3.2 s. A second viewer took 94% (hls.js) and

@@ -95,8 +95,7 @@ The first six seeds of `slow-downlinks` gave 42 and 51 late pieces, which is wit
 - `ManifestFetcher` and `MultiAddressClient` still hedge their own requests. The first can become a job once a job can fetch a range that is not a piece. The second is for blocking HTTP calls, outside the agent.
 
 ## Blocks, origins and relays
-- **Blocks.** A transfer's range is chosen only in `PieceJob.createTransfer` and `Transfer.createContinuation`, and the policy reads only its length and the job's deadline. So give `Transfer` an end offset, replace the job's `offset` and `lastSegment` by its set of verified blocks,
-  and let the environment report each verified block. A bad block then names its source, and the stitching in `FailureAttribution` goes. `ReaderQueue.awaitPiece` already has the read position, from which the first range follows.
+- **Blocks.** A job is now a range of its piece; see [blocks.md](blocks.md).
 - **Origins.** Everything without a lease comes from `DirectServers`, as a `DirectSource`. An origin is a second kind of candidate there, so starts, searches and comparisons use it unchanged. Seal `Source` then, since an origin has a URL and no endpoint.
   `SearchSchedule` and `DirectServers` key their state by `Endpoint`, and must use the source instead. The environment maps a range to URLs.
 - **Relays.** A relay is a `Path` to a peer, which `PeerConnector` opens. Fetching sees only its rate.

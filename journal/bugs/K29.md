@@ -32,6 +32,9 @@ Found by a model running real transfers ([bytes-mode.md](../bytes-mode.md)): 0.6
 
 **Open: first pieces.** A new connection needs 3 round trips for its first byte and 7 doublings for 2 MB, which is over 4 s at 400 ms. No timeout can make those pieces punctual. Smaller pieces or a larger initial window on servers should, and were not measured.
 
+**Narrowed by [blocks](../blocks.md).** At 400 ms on an open connection, a reader got its first byte after 1.0 s and 250 kB after 2.2 s, instead of 3.4 s for both (three runs each, real processes). The whole piece still took 3.4 s.
+A piece is late by its last byte, and that time is slow start's, so the bug stays.
+
 **Cost.** On such a path, a source that dies late in a transfer is replaced only after four silent round trips.
 
 **Tests.** In `SlowPathTest`, `pauseOnALongPathDoesNotCauseAnotherSlowStart`, `slowPeerOnALongPathIsReplacedAfterALatePiece` and `firstPieceKeepsADistantServerThatHasAcceptedItsConnection` each failed without its part, as did `TrackerOutageTest.readerWithoutABufferDoesNotWaitForADistantServer`. `noPieceIsLateAtARoundTripOf400Ms` is an expected failure; the same at 100 ms passes.

@@ -40,4 +40,5 @@ In the logs, most of the rest follows the leader's death: sources return to its 
 | A server's prefetch waits 1 s once its lease is due for a refresh | A heartbeat follows each piece, just when a viewer 2 s ahead lacks the next one | The expected failure remained: the heartbeat still followed the piece, and the first refresh comes at the ninth of ten pieces |
 | A server's lease is given up after it has replaced a corrupt piece | The second and third viewers stay on that server | With both parts the demo gave 51% (one run). The first viewer also gave up its lease and fetched later, so nobody could follow it |
 
-**Tests.** `CloseFollowerTest.followerGetsMostPiecesFromAViewerTwoSecondsAhead` failed before the fix. `followerLeavesItsServerForAViewerTwoSecondsAhead` is an expected failure.
+**Tests.** `CloseFollowerTest.followerGetsMostPiecesFromAViewerTwoSecondsAhead` failed before the fix. `followerLeavesItsServerForAViewerTwoSecondsAhead` was an expected failure. It has passed since about when viewers began to wait for hints; the commit was not isolated, and it asks for only one piece from the peer.
+The demo with its first timing then gave 63 and 57%, as before, against the first release's 81%. So the bug stays open, with the demo as its reproduction.

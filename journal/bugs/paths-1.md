@@ -36,6 +36,16 @@ Twelve readers played 4 Mbit/s for 90 s on downlinks of 3.5 to 4.7 Mbit/s, with 
 
 Peers supplied 65 to 66% in each. So fewer pieces are late and servers are kept, but the real programs show no clear gain for peers. Extending the grace to complete pauses kept no further peer in the model, and delayed a dead one's replacement, so it was removed.
 
+**Pacing.** Netty 4.2.21 did not pace QUIC, which BBR expects. On 4.2.22, a reader played 4 Mbit/s in pieces of 1 MB for 48 s from a peer and a server, 25 ms away, with 96 kB of queue:
+
+| Downlink | Peer's share, unpaced and paced | Late pieces | Dropped packets | Queue delay, p95 |
+|---|---|---|---|---|
+| 4.4 Mbit/s, first run | 87%, 90% | 1, 1 | 0, 0 | 91, 58 ms |
+| 4.4 Mbit/s, second run | 96%, 92% | 0, 0 | 0, 0 | 92, 79 ms |
+| 20 Mbit/s | 86%, 88% | 0, 0 | 755, 49 | 27, 12 ms |
+
+Pacing is on, for its losses and delay. It lowers a peer's peak on one core from 517-567 to 472-479 Mbit/s. It changed neither the share nor the late pieces, so it was not this bug's cause.
+
 **Open.** If the deadline leaves no time for that test, the path is long, or the transfer pauses completely, its source is still replaced and avoided. In the last run, 9 late pieces and 6 of the 12 reports were at 1 MB, where two pieces at once fill the deadline.
 
 **Cost.** The downlink can be idle for 1 s beside a source that is really slow. An interrupted prefetch from a server needs a new connection.
