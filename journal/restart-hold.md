@@ -21,3 +21,6 @@ The file needs no sync: only a reboot loses the page cache, and then the record'
 - Only Linux names its boot. Elsewhere the hold is unchanged.
 
 The simulator gives each restart the bound that the record would prove at worst. A device's earlier sessions count as having ended at the run's start.
+
+## Gain
+`sim`, `homes-sample` with relays, seed 11, 60 s scored, one run each: 20.23% to 19.75%.

@@ -29,6 +29,8 @@ The dating is taken 60 ms after the earliest possible decision, or at the arriva
 | `commit_delay: 250ms` | 32.0 (7.4) | 25.9 (4.4) |
 | 30% of datagrams delayed by up to 300 ms | 28.8 (5.6) | 26.2 (4.4) |
 
+With relays and hints, on seed 2: 25.5 without delay, 25.6 with the slow commit and 26.0 with the delayed datagrams.
+
 From a delay of 400 ms, the fetcher's own estimate takes the path for a long one, and the viewer still asks for whole slots.
 
 The parts were not measured one by one. The commit's row cannot depend on the two filters, since that delay is constant.
