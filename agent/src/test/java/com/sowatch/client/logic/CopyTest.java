@@ -77,8 +77,7 @@ class CopyTest {
 
     cluster.runFor(1_800_000);
 
-    assertThat(listCopies(copier).stream().map(Transfer::getPiece).distinct())
-        .hasSizeBetween(16, 40);
+    assertThat(listCopies(copier)).hasSizeBetween(16, 40);
   }
 
   @Test
