@@ -386,7 +386,7 @@ class Checker:
             if end_piece > first_piece:
                 self.check_coverage(event, request, source_id, None, first_piece, end_piece)
 
-    def check_silence(self, event, source_id):
+    def check_silence(self, event, source_id, check="silence"):
         """Uses the kernel's arrival time, so that a reply that waits in the client's socket does
         not count.
         """
@@ -397,7 +397,7 @@ class Checker:
         )
         if silence > SILENCE_SECONDS:
             self.report_violation(
-                "silence",
+                check,
                 event,
                 f"source {source_id} was listed {silence:.1f} s after its last message",
             )
@@ -434,7 +434,7 @@ class Checker:
             f"[{first_piece}, {end_piece}) to shard {shard_id}",
         )
 
-    def check_slots(self, event, request, assignment):
+    def check_slots(self, event, request, assignment, check="slots"):
         """A lease is usable from its list's arrival until 30 s after the request, or until an
         exchange omits it.
 
@@ -461,6 +461,8 @@ class Checker:
             return
         lease_count = count_concurrent_leases(window for _, _, window in leases.values())
         self.counts["slot checks"] += 1
+        if check != "slots":
+            self.counts[f"{check} checks with the source full"] += lease_count == slot_limit
         self.counts["slot checks with the source full"] += lease_count == slot_limit
         self.counts["slot checks with a server full"] += (
             lease_count == slot_limit and self.clients[source_id]["is_server"]
@@ -471,7 +473,7 @@ class Checker:
         self.counts["slot checks with a shared slot"] += len(leases) > lease_count
         if lease_count > slot_limit:
             self.report_violation(
-                "slots",
+                check,
                 event,
                 f"source {source_id} has {lease_count} usable leases in one cell and {slot_limit} "
                 f"slots: {dict(list(leases.items())[:6])}",

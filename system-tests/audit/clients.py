@@ -28,6 +28,7 @@ EXCHANGE_REPLACEMENT_SECONDS = 2
 REPETITION_SECONDS = 0.25
 ACCESS_PASS_RENEWAL_SECONDS = 1800
 FALLBACK_SECONDS = 4
+SPARSE_INTERVAL_SECONDS = 6
 AUDIT_PERIOD_SECONDS = 295
 EMPTY_RESTART_SECONDS = 65
 POLL_SECONDS = 0.02
@@ -105,6 +106,7 @@ class Client:
     is_server = False
     is_probe = False
     title_id = None
+    max_interval_seconds = 4.5
 
     def __init__(self, workload, peer_id, slot_count, now):
         self.workload = workload
@@ -401,9 +403,13 @@ class Client:
         if exchange["purpose"] == "AUDIT":
             link.due_at = now + (self.random.uniform(10, 40) if self.has_departed else 0)
             return
-        link.interval_seconds = min(4.5, acknowledgement["interval_ms"] / 1000)
+        link.interval_seconds = min(
+            self.max_interval_seconds, acknowledgement["interval_ms"] / 1000
+        )
         link.return_delay_seconds = acknowledgement["return_delay_ms"] / 1000
-        link.due_at = link.first_sent_at + link.interval_seconds * self.random.uniform(2 / 3, 1)
+        is_sparse = link.interval_seconds >= SPARSE_INTERVAL_SECONDS
+        interval_share = 1 if is_sparse else self.random.uniform(2 / 3, 1)
+        link.due_at = link.first_sent_at + link.interval_seconds * interval_share
         link.echo_advance_until = max(link.due_at, link.paced_until) + link.return_delay_seconds
         if not offer:
             return

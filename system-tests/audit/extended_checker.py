@@ -7,7 +7,14 @@ from protocol.client import LEASE_SECONDS
 from protocol.credentials import Credential
 from protocol.encoding import encode_holdings
 from protocol.grants import CELLS_PER_FRAME, decode_access_pass, decode_ticket, is_ticket_authentic
-from protocol.messages import REACHABILITIES, TITLES_PER_SCOPE, ZERO_STAMP
+from protocol.messages import (
+    HINTS_CAPABILITY,
+    REACHABILITIES,
+    RELAYS_CAPABILITY,
+    TITLE_MOVES_CAPABILITY,
+    TITLES_PER_SCOPE,
+    ZERO_STAMP,
+)
 from checker import RETENTION_SECONDS, SERVER_END_PIECE, Checker, is_range_covered
 from extended_clients import OTHER_CONTENT_TAG, expand_slots
 from testbed import SHARD_COUNT
@@ -16,6 +23,11 @@ CHARGED_SECONDS = 33.5
 LEVER_DELAY_SECONDS = 10
 WITHDRAWAL_DELAY_SECONDS = 60
 CANDIDATE_SECONDS = 20
+MAX_RELAYED_ASSIGNMENT_COUNT = 2
+VIEWER_END_TITLE_ID, SOURCE_END_TITLE_ID = -1, -2
+INTERVAL_JITTER_MS = 250
+# The checks of a source that also apply to a relay.
+RELAY_CHECKS = ("incomplete_update", "stale_echo", "ticket_key", "lease_limit", "lever")
 LENGTH_CREDENTIAL = Credential((1, bytes(32)), 0, False, "192.0.2.1")
 
 
@@ -25,6 +37,24 @@ def is_ipv6(address):
 
 def get_connectivity(request):
     return request["exchange"].get("connectivity") or {}
+
+
+def has_capability(request, capability):
+    return bool(request["exchange"].get("capabilities", 0) & capability)
+
+
+def get_max_interval_ms(request):
+    """The limits of docs/protocol.md: Reply and Hints, without the jitter."""
+    exchange = request["exchange"]
+    if has_capability(request, HINTS_CAPABILITY) and not request.get("is_http"):
+        return 10_000 if exchange["offer"] else 21_000
+    return 13_000 if not exchange["offer"] else 4_500 if exchange["demand"] else 9_000
+
+
+def describe_viewer_kind(request):
+    if request["exchange"].get("schema_version") == 0:
+        return "schema version 0"
+    return "hints" if has_capability(request, HINTS_CAPABILITY) else "polling"
 
 
 def is_tcp_only(request):
@@ -98,6 +128,8 @@ class ExtendedChecker(Checker):
         self.server_ids = []
         self.deferred_checks = collections.deque()
         self.grant_times = collections.defaultdict(list)
+        self.relayed_paths = {}
+        self.relay_lease_terms = {}
 
     def handle_origin(self, event):
         self.origin_port = event["port"]
@@ -117,6 +149,48 @@ class ExtendedChecker(Checker):
 
     def handle_rendezvous_notice(self, event):
         self.counts["rendezvous notices"] += 1
+
+    def handle_hint(self, event):
+        hint = event["message"]
+        request = self.exchanges.get((event["peer_id"], hint["incarnation"], hint["sequence"]))
+        self.counts["hints"] += 1
+        self.counts["hints obeyed"] += event["is_obeyed"]
+        if (
+            not request
+            or request["exchange"]["shard_id"] != hint["shard_id"]
+            or not has_capability(request, HINTS_CAPABILITY)
+        ):
+            self.report_violation(
+                "hint", event, f"peer {event['peer_id']} sent no exchange that allows {hint}"
+            )
+
+    def handle_relay_notice(self, event):
+        """The notice can arrive before the list that has its lease, so the check is deferred."""
+        notice = event["message"]
+        ticket = decode_ticket(notice["ticket"])
+        self.counts["relay notices"] += 1
+
+        def check_notice():
+            path = self.relayed_paths.get((notice["viewer_id"], notice["lease_id"]))
+            if not path:
+                return  # Its list was lost with a leader or an HTTPS connection.
+            self.counts["relay notices checked"] += 1
+            source_id, relay, shard_id = path
+            if (
+                source_id != event["peer_id"]
+                or (ticket["lease_id"], ticket["title_id"])
+                != (relay["lease_id"], SOURCE_END_TITLE_ID)
+                or not any(
+                    is_ticket_authentic(bytes.fromhex(each["ticket_key"]), notice)
+                    and notice["relay_endpoint"][0] == each["address"]
+                    for each in reversed(self.requests[relay["relay_id"], shard_id])
+                )
+            ):
+                self.report_violation(
+                    "relay_notice", event, f"{notice} contradicts source {source_id} or {relay}"
+                )
+
+        self.deferred_checks.append((event["time"] + 4, check_notice))
 
     def handle_lever(self, event):
         """The state is `changing` from before a request until it has succeeded, and then `on` or
@@ -208,6 +282,7 @@ class ExtendedChecker(Checker):
                 (reply["shard_id"], acknowledgement["stamp"][0]), event["time"]
             )
             if request["exchange"]["purpose"] != "AUDIT":
+                self.check_interval(event, request)
                 self.check_incarnation(event, request)
                 request["acknowledgements"].append((event["time"], acknowledgement))
                 self.record_accusations(event, request)
@@ -258,6 +333,25 @@ class ExtendedChecker(Checker):
         advice = reply.get("cache_advice", {})
         self.counts["wake requests"] += advice.get("wake_shard_id") is not None
         self.counts["copy orders"] += bool(advice.get("copy_order"))
+        if advice.get("title_move"):
+            self.counts["title moves"] += 1
+            if not has_capability(request, TITLE_MOVES_CAPABILITY):
+                self.report_violation("title_move", event, f"peer {event['peer_id']} got {advice}")
+
+    def check_interval(self, event, request):
+        interval_ms = event["reply"]["acknowledgement"]["interval_ms"]
+        self.counts["intervals of 6 s or more for sources"] += bool(
+            request["exchange"]["offer"] and interval_ms >= 6_000
+        )
+        self.counts["intervals above 14 s"] += interval_ms > 14_000
+        limit_ms = get_max_interval_ms(request) + INTERVAL_JITTER_MS
+        if interval_ms > limit_ms:
+            self.report_violation(
+                "interval",
+                event,
+                f"peer {event['peer_id']} got interval_ms {interval_ms}, expected at most "
+                f"{limit_ms}",
+            )
 
     def check_access(self, event, request):
         exchange, reason = request["exchange"], event["reply"].get("refusal", {}).get("reason")
@@ -533,11 +627,7 @@ class ExtendedChecker(Checker):
         )
 
     def check_assignment(self, event, request, assignment):
-        source_id, demand, shard_id = (
-            assignment["source_id"],
-            request["exchange"]["demand"],
-            event["reply"]["shard_id"],
-        )
+        source_id, demand = assignment["source_id"], request["exchange"]["demand"]
         source, ticket = self.clients.get(source_id), decode_ticket(assignment["ticket"])
         first_piece = demand["first_piece"] + assignment["skipped_piece_count"]
         min_piece_count = 1 if assignment["skipped_piece_count"] else max(1, demand["piece_count"])
@@ -561,6 +651,7 @@ class ExtendedChecker(Checker):
         for name, is_counted in (
             ("assignments", True),
             ("assignments to peers", not source["is_server"]),
+            (f"assignments for viewers with {describe_viewer_kind(request)}", True),
             ("assignments to copiers", request["exchange"].get("is_copier", False)),
             ("assignments over IPv6", is_ipv6(assignment["endpoint"][0])),
             ("assignments with a local endpoint", bool(assignment["local_endpoint"])),
@@ -585,10 +676,71 @@ class ExtendedChecker(Checker):
         if event["is_accepted"]:
             self.check_slots(event, request, assignment)
         self.check_ban(event, request, source_id)
-        candidates = self.list_candidate_requests(source_id, event, request)
-        for check, is_satisfied in self.list_source_conditions(
-            event, request, assignment, ticket, is_renewal
+        conditions = self.list_source_conditions(event, request, assignment, ticket, is_renewal)
+        self.check_conditions(event, request, assignment, conditions)
+        if "relay" in assignment:
+            self.check_relay(event, request, assignment, is_renewal)
+
+    def check_relay(self, event, request, assignment, is_renewal):
+        """The relay's lease counts against its slots like any other."""
+        relay_id, shard_id = assignment["relay"]["relay_id"], event["reply"]["shard_id"]
+        lease = {**assignment, **assignment["relay"], "source_id": relay_id}
+        relay, ticket = self.clients.get(relay_id), decode_ticket(lease["ticket"])
+        relayed_count = sum("relay" in each for each in event["reply"]["list"]["assignments"])
+        self.counts["relayed assignments"] += 1
+        if (
+            relay is None
+            or relay["is_server"]
+            or assignment["is_server"]
+            or relay_id in (event["peer_id"], assignment["source_id"])
+            or not has_capability(request, RELAYS_CAPABILITY)
+            or relayed_count > MAX_RELAYED_ASSIGNMENT_COUNT
+            or ticket["title_id"] != VIEWER_END_TITLE_ID
+            or ticket["expiry_ms"]
+            > (event["time"] + LEASE_SECONDS) * 1000 + relay["clock_offset_ms"] + 5
+            or lease["cell_count"] < assignment["cell_count"]
         ):
+            self.report_violation("wrong_relay", event, f"{assignment} contradicts relay {relay}")
+            return
+        term = event["reply"]["acknowledgement"]["stamp"][0]
+        self.counts["relayed assignments renewed by a later leader"] += (
+            self.relay_lease_terms.setdefault(lease["lease_id"], term) != term
+        )
+        self.relayed_paths[event["peer_id"], assignment["lease_id"]] = (
+            assignment["source_id"],
+            assignment["relay"],
+            shard_id,
+        )
+        self.record_lease(event, request, lease)
+        self.check_silence(event, relay_id, "relay_silence")
+        if event["is_accepted"]:
+            self.check_slots(event, request, lease, "relay_slots")
+        self.check_ban(event, request, relay_id)
+
+        def is_open_relay(candidate):
+            connectivity = get_connectivity(candidate)
+            return (
+                connectivity.get("reachability") == "OPEN"
+                and connectivity.get("relay_slot_count")
+                and lease["endpoint"]
+                == [candidate["address"], (candidate["exchange"]["offer"] or {}).get("port")]
+            )
+
+        conditions = [
+            (f"relay_{check}", is_satisfied)
+            for check, is_satisfied in self.list_source_conditions(
+                event, request, lease, ticket, is_renewal
+            )
+            if check in RELAY_CHECKS
+        ]
+        self.check_conditions(
+            event, request, lease, [*conditions, ("relay_endpoint", is_open_relay)]
+        )
+
+    def check_conditions(self, event, request, assignment, conditions):
+        shard_id = event["reply"]["shard_id"]
+        candidates = self.list_candidate_requests(assignment["source_id"], event, request)
+        for check, is_satisfied in conditions:
             satisfying = list(filter(is_satisfied, candidates))
             if not satisfying:
                 self.report_violation(
@@ -646,6 +798,8 @@ class ExtendedChecker(Checker):
         term, time_ms, _ = event["reply"]["acknowledgement"]["stamp"]
         cells = list_cells((assignment["first_cell"], assignment["cell_count"]))
 
+        is_relayed = "relay" in assignment
+
         def is_complete(candidate):
             exchange = candidate["exchange"]
             return (
@@ -674,8 +828,11 @@ class ExtendedChecker(Checker):
             offer = candidate["exchange"]["offer"] or {}
             port = offer.get("port") if assignment["path_kind"] == "TCP" else self.origin_port
             return (
-                assignment["endpoint"]
-                in ([candidate["address"], port], offer.get("alternate_endpoint"))
+                (
+                    is_relayed
+                    or assignment["endpoint"]
+                    in ([candidate["address"], port], offer.get("alternate_endpoint"))
+                )
                 and is_ipv6(assignment["endpoint"][0]) == is_ipv6(request["address"])
                 and assignment["key_fingerprint"]
                 == get_connectivity(candidate).get("key_fingerprint")
@@ -717,6 +874,11 @@ class ExtendedChecker(Checker):
                 for each in (request, candidate)
             )
 
+        def can_pair(candidate):
+            if is_relayed:
+                return has_capability(candidate, RELAYS_CAPABILITY)
+            return is_server or can_connect(request, candidate)
+
         def is_allowed_by_traversal(candidate):
             return not self.is_lever_on("traversal", None, request) or get_source_class(
                 candidate
@@ -735,10 +897,7 @@ class ExtendedChecker(Checker):
             ("endpoint", has_endpoint),
             ("lease_limit", is_within_lease_limit),
             ("lever", is_allowed_by_policy),
-            (
-                "pair_renewed" if is_renewal else "pair",
-                lambda candidate: is_server or can_connect(request, candidate),
-            ),
+            ("relay_source" if is_relayed else "pair_renewed" if is_renewal else "pair", can_pair),
             (
                 "traversal_same_router" if assignment["local_endpoint"] else "traversal",
                 is_allowed_by_traversal,

@@ -4,6 +4,7 @@ them.
 
 import http.client
 import json
+import math
 import queue
 import struct
 import time
@@ -16,7 +17,13 @@ from protocol.credentials import Credential, read_recipient_id
 from protocol.encoding import UINT64_MASK, encode_holdings
 from protocol.grants import CELLS_PER_FRAME, CONTENT_TAG_BYTES, issue_access_pass
 from protocol.json_messages import decode_json_reply
-from protocol.messages import FAILURE_KINDS, REACHABILITIES
+from protocol.messages import (
+    FAILURE_KINDS,
+    HINTS_CAPABILITY,
+    REACHABILITIES,
+    RELAYS_CAPABILITY,
+    TITLE_MOVES_CAPABILITY,
+)
 from protocol.routing import rank_shards
 from clients import (
     BUDGET_RECLAIM_SECONDS,
@@ -35,6 +42,15 @@ MAX_HOLDINGS_BYTES = 640
 DORMANT_RETURN_SECONDS = 240
 FIRST_UNPUBLISHED_TITLE_ID = 5000
 EXTENDED_SERVER_SLOT_COUNT = 90
+EARLY_REFRESH_SECONDS = 13
+ALL_CAPABILITIES = HINTS_CAPABILITY | RELAYS_CAPABILITY | TITLE_MOVES_CAPABILITY
+# The weight of each (schema_version, capabilities). Release dc6fd203's viewers have (0, 0).
+VIEWER_KIND_WEIGHTS = {
+    (0, 0): 4,
+    (1, HINTS_CAPABILITY): 1,
+    (1, RELAYS_CAPABILITY): 2,
+    (1, ALL_CAPABILITIES): 13,
+}
 
 
 def expand_slots(count, cells):
@@ -62,6 +78,8 @@ class ExtendedClient(Client):
 
     is_http = False
     alternate_endpoint = None
+    schema_version = 1
+    capabilities = 0
 
     def get_link(self, shard_id, now):
         is_new = shard_id not in self.links
@@ -70,6 +88,7 @@ class ExtendedClient(Client):
             link.reserved_slots = link.budget_slots = link.limit_slots = NO_SLOTS
             link.target_cells, link.mapping_cookie, link.is_dormant = 0, 0, False
             link.failures, link.copy_order, link.lease_sources = [], None, {}
+            link.latest_sequence = 0
         return link
 
     def set_address(self, address):
@@ -160,10 +179,13 @@ class ExtendedClient(Client):
             "offer": offer,
             "access_pass": self.get_access_pass(now),
             "lease_ids": list(link.lease_deadlines),
+            "schema_version": self.schema_version,
+            "capabilities": self.capabilities,
             "audit_first_scope": self.random.choice([0, 0, *self.holdings][:40]) if is_audit else 0,
             **({} if is_audit else self.build_extra_fields(link, purpose, demand, now)),
         }
         link.first_sent_at, link.is_pending_http = now, self.is_http
+        link.latest_sequence = self.sequence
         if link.unanswered_since is None:
             link.unanswered_since = now
         self.workload.history.record_event(
@@ -237,6 +259,11 @@ class ExtendedServer(ExtendedClient, Server):
 class ExtendedViewer(ExtendedClient, Viewer):
     def __init__(self, workload, peer_id, now):
         super().__init__(workload, peer_id, now)
+        ((self.schema_version, self.capabilities),) = self.random.choices(
+            list(VIEWER_KIND_WEIGHTS), VIEWER_KIND_WEIGHTS.values()
+        )
+        if self.capabilities & HINTS_CAPABILITY:
+            self.max_interval_seconds = math.inf
         self.set_address(workload.draw_address())
         self.draw_connectivity()
         self.key_fingerprint = self.random.randbytes(32).hex()
@@ -267,9 +294,26 @@ class ExtendedViewer(ExtendedClient, Viewer):
             )
 
     def draw_connectivity(self):
-        self.reachability = self.random.choices([None, *REACHABILITIES], (1, 1, 4, 5, 2, 1))[0]
+        self.reachability = self.random.choices(
+            [None, *REACHABILITIES], self.workload.reachability_weights
+        )[0]
         self.local_endpoint = ["192.168.1.2", self.port] if self.random.random() < 0.7 else None
         self.is_http = self.random.random() < 0.05
+        self.relay_slot_count = (
+            self.random.choice((0, 1, 1, 2)) if self.capabilities & RELAYS_CAPABILITY else 0
+        )
+
+    def handle_hint(self, hint, now):
+        """Returns whether the hint names the latest exchange with its shard."""
+        link = self.links.get(hint["shard_id"])
+        is_current = bool(
+            link
+            and not self.has_departed
+            and (hint["incarnation"], hint["sequence"]) == (self.incarnation, link.latest_sequence)
+        )
+        if is_current:
+            link.due_at = now
+        return is_current
 
     def update_state(self, now):
         if len(self.links) > 4:
@@ -309,6 +353,13 @@ class ExtendedViewer(ExtendedClient, Viewer):
 
     def build_demand(self, link, now):
         purpose, demand = super().build_demand(link, now)
+        if (
+            demand
+            and purpose == "HEARTBEAT"
+            and self.capabilities & HINTS_CAPABILITY
+            and now - self.listed_at >= EARLY_REFRESH_SECONDS
+        ):
+            purpose = "REFRESH"
         if demand and demand["cadence"] and self.peer_id % 4:
             # Relays for skipped pieces need a steady position.
             demand["cadence"].update(start_ms=4000, max_lead_seconds=600)
@@ -341,6 +392,8 @@ class ExtendedViewer(ExtendedClient, Viewer):
                 "key_fingerprint": self.key_fingerprint,
                 "is_rendezvous_requested": self.random.random() < 0.05,
             }
+            if self.schema_version:
+                fields["connectivity"]["relay_slot_count"] = self.relay_slot_count
         if link.shard_id != self.demand_shard_id:
             if link.shard_id == self.copy_shard_id:
                 fields["is_copier"] = True
@@ -394,6 +447,9 @@ class ExtendedViewer(ExtendedClient, Viewer):
                     self.slot_count if other is woken else 0
                 ), 0
             woken.is_dormant, woken.due_at = False, now
+        if move := advice.get("title_move"):
+            if move["shard_id"] in self.workload.routes:
+                self.get_link(move["shard_id"], now)
         link.copy_order = advice.get("copy_order") or (
             link.copy_order if self.random.random() < 0.85 else None
         )
@@ -408,15 +464,29 @@ class ExtendedViewer(ExtendedClient, Viewer):
                     ]
                 )
                 link.lease_deadlines.pop(assignment["lease_id"], None)
+            if relay := assignment.get("relay"):
+                self.record_relay_lease(link, assignment["lease_id"], relay)
         if (
             reply.get("refusal", {}).get("reason") == "TITLE_WITHDRAWN"
             and self.random.random() < 0.3
         ):
             self.start_title(self.workload.draw_title_id(), now)
 
+    def record_relay_lease(self, link, source_lease_id, relay):
+        """The viewer holds and releases the two leases of a relayed assignment together."""
+        if self.random.random() < 0.03:
+            link.failures.append([relay["relay_id"], "SUSPECTED"])
+            link.lease_deadlines.pop(source_lease_id, None)
+        if source_lease_id in link.lease_deadlines:
+            link.lease_deadlines[relay["lease_id"]] = link.lease_deadlines[source_lease_id]
+        else:
+            link.lease_deadlines.pop(relay["lease_id"], None)
+
 
 class ExtendedWorkload(Workload):
     server_count = 0
+    # The weights of no connectivity, and of each of REACHABILITIES.
+    reachability_weights = (1, 1, 4, 5, 2, 1)
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -525,9 +595,18 @@ class ExtendedWorkload(Workload):
             if kind == "reply":
                 self.deliver_reply(read_recipient_id(datagram), message, arrived_at, len(datagram))
             else:
-                self.history.record_event(
-                    kind, peer_id=read_recipient_id(datagram), message=message
-                )
+                self.deliver_notice(read_recipient_id(datagram), kind, message, arrived_at)
+
+    def deliver_notice(self, peer_id, kind, message, arrived_at):
+        client = self.clients.get(peer_id)
+        is_obeyed = (
+            kind == "hint"
+            and isinstance(client, ExtendedViewer)
+            and client.handle_hint(message, read_clock())
+        )
+        self.history.record_event(
+            kind, peer_id=peer_id, message=message, arrived_at=arrived_at, is_obeyed=is_obeyed
+        )
 
     def deliver_reply(self, peer_id, reply, arrived_at, datagram_length):
         now = read_clock()

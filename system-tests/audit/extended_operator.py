@@ -137,6 +137,24 @@ class OperatedWorkload(ExtendedWorkload):
                     print(error, flush=True)
 
 
+class RelayedWorkload(OperatedWorkload):
+    """All viewers are in one ISP, and most pairs cannot connect."""
+
+    reachability_weights = (0, 0, 3, 1, 7, 1)
+
+    def start(self):
+        isp_names = {
+            address: name.split(":")[0]
+            for address, name in self.testbed.fetch_group_names().items()
+        }
+        isp_name = isp_names[self.addresses[0]]
+        self.viewer_addresses = [each for each in self.addresses if isp_names[each] == isp_name]
+        super().start()
+
+    def draw_address(self):
+        return self.random.choice(self.viewer_addresses)
+
+
 class ExtendedFaultInjector(FaultInjector):
     @register_fault(is_tolerated=True)
     def wait_quietly(self):

@@ -2,6 +2,7 @@
 ready.
 """
 
+import itertools
 import os
 import random
 import signal
@@ -14,8 +15,11 @@ from harness.waiting import log_message, poll_until, read_clock
 from clients import EMPTY_RESTART_SECONDS
 from storm import run_join_storm
 from testbed import CLIENT_ADDRESS, SHARD_COUNT, AdminError
+from tracker_disk import DAMAGE_KINDS
 
 READY_TIMEOUT_SECONDS = 90
+WRITE_AHEAD_PATTERN = "**/write-ahead-?"
+SEGMENT_PATTERN = "**/groups/*/log/*"
 
 
 def register_fault(is_tolerated, is_default=True):
@@ -88,6 +92,9 @@ class FaultInjector:
         self.hot_title_name, self.storm_title_id = hot_title_name, storm_title_id
         self.random = random.Random(options.seed)
         self.disks, self.storm_count = testbed.disks, 0
+        self.damage_kinds = itertools.cycle(
+            random.Random(options.seed).sample(DAMAGE_KINDS, len(DAMAGE_KINDS))
+        )
 
     @classmethod
     def list_faults(cls):
@@ -155,6 +162,21 @@ class FaultInjector:
             tracker.send_signal(signal.SIGKILL)
         for tracker in trackers:
             tracker.popen.wait()
+
+    def cut_power(self, trackers):
+        self.crash_trackers(trackers)
+        for tracker in trackers:
+            self.disks[tracker].discard_unsynced_writes()
+
+    def damage_disk(self, tracker, pattern):
+        self.disks[tracker].damage_files(pattern, next(self.damage_kinds), self.random)
+
+    def cut_power_to_all_and_damage(self, pattern):
+        leader, _ = self.draw_leader()
+        self.cut_power(self.testbed.trackers)
+        self.damage_disk(leader, pattern)
+        for tracker in self.testbed.trackers:
+            tracker.start_process()
 
     def observe_outage(self):
         time.sleep(self.options.outage_seconds)
@@ -344,6 +366,41 @@ class FaultInjector:
     @register_fault(is_tolerated=False, is_default=False)
     def return_empty_disk_to_stale_quorum(self):
         self.return_to_stale_quorum(is_empty=True)
+
+    @register_fault(is_tolerated=True, is_default=False)
+    def damage_write_ahead_log_of_leader(self):
+        leader, _ = self.draw_leader()
+        self.cut_power([leader])
+        self.damage_disk(leader, WRITE_AHEAD_PATTERN)
+        leader.start_process()
+
+    @register_fault(is_tolerated=False, is_default=False)
+    def cut_power_to_all_and_damage_one_write_ahead_log(self):
+        self.cut_power_to_all_and_damage(WRITE_AHEAD_PATTERN)
+
+    @register_fault(is_tolerated=False, is_default=False)
+    def cut_power_to_all_and_damage_segments_of_one(self):
+        self.cut_power_to_all_and_damage(SEGMENT_PATTERN)
+
+    @register_fault(is_tolerated=False, is_default=False)
+    def return_damaged_write_ahead_log_to_stale_quorum(self):
+        """Only two trackers commit, and both lose power. The damaged one returns first."""
+        damaged, (intact, lagging, *_) = self.draw_leader()
+        self.isolate_tracker(lagging)
+        self.sleep_between(8, 12)
+        self.cut_power([damaged, intact])
+        self.damage_disk(damaged, WRITE_AHEAD_PATTERN)
+        self.clear_firewalls()
+        damaged.start_process()
+        self.sleep_between(10, 14)
+        intact.start_process()
+
+    @register_fault(is_tolerated=False, is_default=False)
+    def cut_power_to_all_during_recovery(self):
+        """The second power loss hits the replay of the write-ahead log, or the elections."""
+        self.cut_power_to_all()
+        self.sleep_between(1, 7)
+        self.cut_power_to_all()
 
     @register_fault(is_tolerated=True)
     def split_title_during_failover(self):

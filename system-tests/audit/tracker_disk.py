@@ -14,6 +14,8 @@ from harness.waiting import log_message, require_condition
 DISK_MIB = 768
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+PAGE_BYTES = 4096
+DAMAGE_KINDS = ("flip_bits", "delete", "truncate", "zero_first_page")
 
 
 class TrackerDisk:
@@ -66,6 +68,29 @@ class TrackerDisk:
         # Otherwise a later power loss would discard the restored files, which the tracker did not
         # write.
         run_command("sync --file-system", self.tracker.data_directory)
+
+    def damage_files(self, pattern, kind, generator):
+        """Damages each nonempty file that matches `pattern`. The tracker must have stopped."""
+        directory = self.tracker.data_directory
+        paths = [path for path in directory.glob(pattern) if path.is_file() and path.stat().st_size]
+        require_condition(paths, f"no nonempty file in {directory} matches {pattern}")
+        log_message(f"{self.tracker.name}: {kind} in {len(paths)} files that match {pattern}")
+        for path in paths:
+            content = bytearray(path.read_bytes())
+            if kind == "delete":
+                path.unlink()
+                continue
+            if kind == "truncate":
+                content = content[: generator.randrange(len(content))]
+            elif kind == "zero_first_page":
+                content[:PAGE_BYTES] = bytes(min(PAGE_BYTES, len(content)))
+            else:
+                # Most of a write-ahead file is padding, so a bit near the start of a page.
+                for offset in range(0, len(content), 8 * PAGE_BYTES):
+                    index = offset + generator.randrange(min(64, len(content) - offset))
+                    content[index] ^= 1 << generator.randrange(8)
+            path.write_bytes(content)
+        run_command("sync --file-system", directory)
 
     def fill_disk(self):
         log_message(f"{self.tracker.name}: fill the disk")

@@ -10,6 +10,7 @@ from protocol.grants import ActiveKey, compute_hmac
 from protocol.messages import (
     CADENCE_EXTRA_ASSIGNMENT_COUNT,
     MAX_ASSIGNMENT_COUNT,
+    RELAYS_CAPABILITY,
     TEMPLATES,
     decode_message,
     encode_message,
@@ -37,7 +38,8 @@ def compute_min_datagram_length(exchange: Message) -> int:
         assignment_count = min(
             MAX_ASSIGNMENT_COUNT, assignment_count + CADENCE_EXTRA_ASSIGNMENT_COUNT
         )
-    return 124 + 48 * assignment_count
+    allows_relays = demand and exchange.get("capabilities", 0) & RELAYS_CAPABILITY
+    return 124 + 48 * assignment_count + (44 if allows_relays else 0)
 
 
 def derive_session_key(master_secret: bytes, token: bytes) -> bytes:

@@ -104,7 +104,7 @@ def create_hex_codec(byte_count: int) -> Codec:
 class Block:
     """The fixed fields of a message or a group entry. Each field is (name, type) or (name, type,
     default). The fields beyond `version_0_size` bytes were added in schema version 1, and are read
-    as zeros if the block ends before them.
+    as their defaults if the block ends before them.
     """
 
     def __init__(self, *fields: tuple[Any, ...], version_0_size: int | None = None) -> None:
@@ -123,8 +123,10 @@ class Block:
         return self.layout.pack(*[items[name] for name in self.names])
 
     def unpack_fields(self, content: bytes) -> Message:
-        if len(content) >= self.version_0_size:
-            content = content.ljust(self.layout.size, b"\0")
+        length = len(content)
+        if self.version_0_size <= length < self.layout.size:
+            zero_fields = self.unpack_fields(bytes(self.layout.size))
+            content += self.pack_fields({**zero_fields, **self.defaults})[length:]
         fields = dict(zip(self.names, self.layout.unpack_from(content)))
         for name, codec in self.codecs.items():
             fields[name] = codec.decode_value(fields[name])

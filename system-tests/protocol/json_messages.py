@@ -11,7 +11,6 @@ from protocol.grants import format_access_pass, parse_ticket
 from protocol.messages import (
     ACKNOWLEDGEMENT,
     ASSIGNMENT,
-    CACHE_ADVICE,
     CONNECTIVITY,
     DEMAND,
     EXCHANGE,
@@ -94,6 +93,7 @@ def encode_json_exchange(exchange: Message) -> tuple[str, Message]:
     for name in ("is_retry", "capabilities"):
         if not body[name]:
             del body[name]
+    body.pop("schema_version", None)
     access_pass = body.pop("access_pass", None)
     path_prefix = f"/passes/{format_access_pass(access_pass)}" if access_pass else ""
     return f"{path_prefix}/v1/exchange", {**body, "usage": usage}
@@ -124,6 +124,7 @@ def decode_json_assignment(body: Message) -> Message:
         endpoint=parse_endpoint,
         local_endpoint=parse_endpoint,
         key_fingerprint=lambda text: base64.b64decode(text).hex(),
+        relay=lambda relay: {"relay_id": int(relay["relay_id"]), **parse_ticket(relay["ticket"])},
     )
     return {**ASSIGNMENT.defaults, **fields, **parse_ticket(body["ticket"])}
 
@@ -144,5 +145,5 @@ def decode_json_reply(body: Message) -> Message:
         route=lambda route: convert_fields(
             route, routing_version=int, replicas=lambda texts: list(map(parse_endpoint, texts))
         ),
-        cache_advice=lambda advice: {**CACHE_ADVICE.defaults, **advice},
+        cache_advice=lambda advice: {"wake_shard_id": None, **advice},
     )

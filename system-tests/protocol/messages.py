@@ -9,6 +9,7 @@ A message is a JSON-serializable dictionary with the field names of docs/protoco
 - An offer contains the fields of `update`, and an exchange those of `usage`. `usage.leases` is
   `lease_ids`, the parallel list `delivered_kibibytes`, and `released_leases`, a list of
   [lease_id, positive kibibytes].
+- A relayed assignment has a `relay`: `relay_id`, `ticket`, `lease_id` and the window.
 - With `schema_version` 0, a message is encoded as release dc6fd203 does.
 - Encoders require the fields that have no default in their `Block`, and validate nothing else.
   Decoders omit absent parts, but an exchange always has `offer` and `demand`, which may be None.
@@ -61,6 +62,8 @@ PUNCH_PREFIX = b"\x02\x7f"
 SCHEMA_ID = 1
 SCHEMA_VERSION = 1
 HINTS_CAPABILITY = 1
+RELAYS_CAPABILITY = 2
+TITLE_MOVES_CAPABILITY = 4
 ZERO_STAMP = (0, 0, 0)
 NO_SHARD_ID = 0xFFFF
 TITLES_PER_SCOPE = 512
@@ -203,7 +206,13 @@ REFUSAL = Block(
     ("stamp", STAMP, ZERO_STAMP),
 )
 ROUTE = Block(("shard_id", "H"), ("routing_version", "q"), ("shard_count", "H"))
-CACHE_ADVICE = Block(("wake_shard_id", OPTIONAL_SHARD_ID, None), ("is_copy_order", "?"))
+CACHE_ADVICE = Block(
+    ("wake_shard_id", OPTIONAL_SHARD_ID, None),
+    ("is_copy_order", "?"),
+    ("move_shard_id", OPTIONAL_SHARD_ID, None),
+    ("move_title_id", "i", 0),
+    version_0_size=3,
+)
 RETENTION_VALUE = Block(("title_id", "i"), ("start_piece", "i"), ("end_piece", "i"), ("value", "B"))
 PROBE = Block(("id", "q"), ("is_filter_test", "?", False))
 REFLECTION = Block(
@@ -215,6 +224,20 @@ RENDEZVOUS_NOTICE = Block(
     ("viewer_id", "q"),
     ("issued_ms", "q"),
     ("viewer_endpoint", ENDPOINT),
+)
+RELAY_TICKET_FIELDS = (
+    ("ticket", create_hex_codec(TICKET.layout.size)),
+    ("first_cell", "B"),
+    ("cell_count", "B"),
+)
+RELAY = Block(("assignment_index", "B"), ("relay_id", "q"), *RELAY_TICKET_FIELDS)
+RELAY_NOTICE = Block(
+    ("source_incarnation", "q"),
+    ("lease_id", "q"),
+    ("viewer_id", "q"),
+    ("issued_ms", "q"),
+    ("relay_endpoint", ENDPOINT),
+    *RELAY_TICKET_FIELDS,
 )
 HINT = Block(("shard_id", "H"), ("incarnation", "q"), ("sequence", "q"))
 
@@ -331,9 +354,17 @@ def decode_reply_groups(reader: MessageReader) -> Message:
     if route := reader.read_optional(ROUTE):
         route["replicas"] = [entry["endpoint"] for entry in reader.read_group(ENDPOINT_ENTRY)]
     if advice := reader.read_optional(CACHE_ADVICE, is_omissible=True):
+        shard_id, title_id = advice.pop("move_shard_id"), advice.pop("move_title_id")
+        if shard_id is not None:
+            advice["title_move"] = {"shard_id": shard_id, "title_id": title_id}
         advice["retention_values"] = reader.read_group(RETENTION_VALUE)
         if advice.pop("is_copy_order"):
             (advice["copy_order"],), advice["retention_values"] = advice["retention_values"], []
+    for relay in reader.read_group(RELAY, is_omissible=True):
+        if not source_list:
+            raise ValueError(f"expected a list in a reply with relay {relay}")
+        relay["lease_id"] = decode_ticket(relay["ticket"])["lease_id"]
+        source_list["assignments"][relay.pop("assignment_index")]["relay"] = relay
     parts = {
         "acknowledgement": acknowledgement,
         "list": source_list,
@@ -360,6 +391,7 @@ TEMPLATES = {
     "reflection": Template(5, True, REFLECTION),
     "rendezvous_notice": Template(6, True, RENDEZVOUS_NOTICE),
     "hint": Template(9, True, HINT),
+    "relay_notice": Template(10, True, RELAY_NOTICE),
 }
 KINDS_BY_TEMPLATE_ID = {template.template_id: kind for kind, template in TEMPLATES.items()}
 
