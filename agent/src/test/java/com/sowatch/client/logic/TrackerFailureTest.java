@@ -14,6 +14,8 @@ import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TrackerFailureTest extends ClusterFixture {
   private final TestViewer seeder = cluster.addSeeder(TITLE, 2);
@@ -62,9 +64,10 @@ class TrackerFailureTest extends ClusterFixture {
     assertSettledOnShard(0);
   }
 
-  @Test
-  void heartbeatsAskForRankingsAfterOutage() {
-    TestViewer peer = cluster.addViewer(1);
+  @ParameterizedTest
+  @CsvSource({"1, 10500", "0, 21000"})
+  void heartbeatsAskForRankingsAfterOutage(int slotCount, int intervalMs) {
+    TestViewer peer = cluster.addViewer(slotCount);
     peer.play(TITLE, 0);
     peer.fetchPieces(2);
     cluster.shards.forEach(shard -> shard.isReachable = false);
@@ -73,7 +76,7 @@ class TrackerFailureTest extends ClusterFixture {
     cluster.runUntil(() -> !peer.acceptedTransfers.getLast().isDirect());
     peer.sentExchanges.clear();
 
-    cluster.runFor(10_500);
+    cluster.runFor(intervalMs);
 
     assertThat(peer.sentExchanges).extracting(Exchange::purpose).contains(Purpose.REFRESH);
     assertThat(peer.sentExchanges).hasSizeLessThanOrEqualTo(3);

@@ -167,10 +167,11 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1300ms, false", "2600ms, true"})
-  void successorWithLateCommitsLeavesNoViewerWithoutASource(String delay, boolean isRefused)
-      throws IOException {
-    Measurements run = runScenario("", LATE_SUCCESSOR_EVENTS.replace("1300ms", delay));
+  @CsvSource({"1300ms, false, 0", "2600ms, true, 0", "1300ms, false, 1", "2600ms, true, 1"})
+  void successorWithLateCommitsLeavesNoViewerWithoutASource(
+      String delay, boolean isRefused, int pollingShare) throws IOException {
+    Measurements run =
+        runScenario("", LATE_SUCCESSOR_EVENTS.replace("1300ms", delay), pollingShare, 100);
 
     Map<String, long[]> refusals = run.findSeries(Measurements.REFUSAL_PREFIX);
     assertThat(refusals.containsKey("OVERLOADED")).isEqualTo(isRefused);
@@ -218,12 +219,15 @@ class OverloadTest {
     }
   }
 
-  @Test
-  void outageNearThePacketLimitIsNoOverload() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void outageNearThePacketLimitIsNoOverload(ViewerKind kind) throws IOException {
     Measurements run =
         runScenario(
             "packet_limit: 1.2",
-            "{at: 10s, event: partition_tracker, tracker: all, duration: 10s, traffic: clients}");
+            "{at: 10s, event: partition_tracker, tracker: all, duration: 10s, traffic: clients}",
+            kind.pollingShare,
+            100);
 
     assertThat(run.getTotal(Metric.PACED_REPLIES)).isZero();
     assertThat(sumSeries(run, Metric.REFUSED_LIST_REQUESTS, 30, 100)).isZero();

@@ -33,11 +33,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
-/**
- * The vectors in docs/protocol.md were computed from that page by a separate implementation, in
- * schema version 0. They pin the decoders and the cipher, and the round trips of {@link CodecTest}
- * pin the encoders to the decoders.
- */
+/** The vectors in docs/protocol.md were computed from that page by a separate implementation. */
 class TestVectorsTest {
   private static final Instant EXPIRY = Instant.ofEpochSecond(2_000_000_000);
   private static final long INCARNATION = 0x1122334455667788L;
@@ -89,6 +85,10 @@ class TestVectorsTest {
         .isEqualTo(getBytes("request"));
     assertThat(new TrackerCodec(ring).openExchange(getBytes("request"), 0).getExchange())
         .isEqualTo(exchange);
+    assertThat(
+            new ClientCodec(new NonceSequence(0, 1))
+                .sealExchange(credential, AccessPass.parse(vectors.get("access_pass")), exchange))
+        .isEqualTo(getBytes("request_v1"));
   }
 
   @Test
@@ -116,9 +116,7 @@ class TestVectorsTest {
     ByteBuffer sealed =
         new TrackerCodec(ring, AesGcm.createPortable(), new NonceSequence(0, 2))
             .sealReply(1001, credential.sessionKey(), reply);
-    int headerAndNonceLength = 22;
-    assertThat(sealed.slice(0, headerAndNonceLength))
-        .isEqualTo(getBytes("reply").slice(0, headerAndNonceLength));
+    assertThat(sealed).isEqualTo(getBytes("reply_v1"));
     assertThat(new ClientCodec().openReply(credential.sessionKey(), sealed)).isEqualTo(reply);
     assertThat(new ClientCodec().openReply(credential.sessionKey(), getBytes("reply")))
         .isEqualTo(reply);
