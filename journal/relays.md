@@ -60,6 +60,9 @@ they are in the shards of the popular titles that they watch, and the rare title
 
 `homes-quarter`, with hints, seeds 501 to 503, 180 s scored: **18.8%, 19.7% and 18.3%**, with 2.0 to 2.1% from servers and 8.8 to 9.3% relayed. The target of 18% is missed.
 
+**Under faults relays gained nothing.** Eight runs of 3,000 viewers in 4 ISPs had random tracker and server faults, clocks up to 2% off, and two restarts of a fifth of the viewers. None had a violation.
+Four were repeated without relays: as many pieces were late (0.07 to 0.43% either way), and the cost was 0 to 1.9 points lower. The cause was not sought; drifting clocks put viewers on whole slots, and a relayed one takes two.
+
 ## What is left
 A throwaway census of the row "All four" classified each paid transfer by the best holder online in the viewer's ISP, in points, with a sampling error of about 0.15 on the first row:
 
