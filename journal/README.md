@@ -64,6 +64,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Scheduling real players' reads](read-scheduling.md)
 - [Viewers whose own link is the bottleneck](slow-downlinks.md)
 - [One policy for running transfers](transfer-policy.md)
+- [Titles that stay on an origin](origins.md)
 - [The viewer's logic in JavaScript](portable-agent.md)
 - [Starving beside a free slot](server-search.md)
 - [A state directory that changes under the viewer](viewer-state.md)
