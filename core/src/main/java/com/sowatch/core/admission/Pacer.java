@@ -137,7 +137,9 @@ final class Pacer {
     }
     // An average, because a queue would let the number of members overshoot before it had filled.
     double expectedLoad = Math.max(load.getPerSecond(), members.getReturningRate());
-    double spareRate = Math.max(0, JOIN_LOAD * capacity - expectedLoad) / JOIN_WEIGHT;
+    // Arrivals in one second vary by the square root of their number, which matters to a small limit.
+    double joinLimit = capacity * Math.min(JOIN_LOAD, 1 - 2 / Math.sqrt(Math.max(16, capacity)));
+    double spareRate = Math.max(0, joinLimit - expectedLoad) / JOIN_WEIGHT;
     double pollingLoad = load.getPerSecond() * unpacedRoundMs / Timing.PIECE_DEADLINE_MS;
     double growthRate = Math.max(JOIN_GROWTH * pollingLoad, 1.5 * joinRate.getPerSecond());
     return new Admission(

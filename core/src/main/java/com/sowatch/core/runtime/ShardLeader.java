@@ -1,4 +1,5 @@
 package com.sowatch.core.runtime;
+import com.sowatch.protocol.Purpose;
 
 import com.sowatch.core.Batch;
 import com.sowatch.core.Sender;
@@ -209,6 +210,9 @@ public final class ShardLeader {
   Standing getStanding(Sender sender, Exchange exchange, long nowMs) {
     if (isBacklogged(nowMs)) {
       return Standing.BACKLOGGED;
+    }
+    if (exchange.purpose() == Purpose.JOIN && shard.isWatching(sender.getPeerId(), nowMs)) {
+      return Standing.REJOIN;
     }
     return shard.isRegistration(sender, exchange, nowMs)
         ? Standing.REGISTRATION

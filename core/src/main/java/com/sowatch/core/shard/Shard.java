@@ -1,4 +1,5 @@
 package com.sowatch.core.shard;
+import com.sowatch.protocol.Timing;
 
 import static com.sowatch.core.flat.Rows.NEVER;
 import static com.sowatch.core.flat.Rows.NONE;
@@ -226,6 +227,15 @@ public final class Shard {
         && exchange.wakeShardId() == null
         && sender.getRole() != Role.SERVER
         && !hasMember(sender.getPeerId());
+  }
+
+  /** Returns whether the viewer's latest exchange in this term was recent, and had a demand. */
+  public boolean isWatching(long peerId, long nowMs) {
+    int member = members.findMember(peerId);
+    return member != NONE
+        && tables.sessions.isHeard(member)
+        && members.getWatchedTitleId(member) >= 0
+        && tables.sessions.getLastExchangeMs(member) > nowMs - 2L * Timing.REFRESH_MS;
   }
 
   /** Expires leases and members. Call at least every 100 ms. */
