@@ -6,11 +6,11 @@ package com.sowatch.core.admission;
  * journal/bugs/core-3.md.
  */
 final class JoinReserve {
-  /** The tokens for each exchange: several times the usual joins, and a third of a crowd's. */
-  private static final double TOKENS_PER_EXCHANGE = 0.05;
+  /** The tokens for each poll: several times the usual joins, and a third of a crowd's. */
+  private static final double TOKENS_PER_POLL = 0.05;
 
-  /** The bucket holds one second of this rate, which is about a fifth of the viewers. */
-  private final MovingRate exchanges = new MovingRate(20_000);
+  /** The bucket holds one second of these polls, which is about a fifth of the viewers. */
+  private final MovingRate polls = new MovingRate(20_000);
 
   private double tokenCount;
   private long updatedMs;
@@ -19,15 +19,17 @@ final class JoinReserve {
     updatedMs = nowMs;
   }
 
-  void addSample(TrafficSample sample, boolean isRefilling, long nowMs) {
+  /** {@code pollsPerExchange} scales the load to what the viewers would send if they all polled. */
+  void addSample(TrafficSample sample, double pollsPerExchange, boolean isRefilling, long nowMs) {
     long elapsedMs = Math.max(0, nowMs - updatedMs);
     updatedMs += elapsedMs;
     if (isRefilling) {
-      exchanges.addEvents(sample.exchangeCount, elapsedMs);
-      tokenCount += TOKENS_PER_EXCHANGE * sample.exchangeCount;
+      double pollCount = pollsPerExchange * sample.exchangeCount;
+      polls.addEvents(pollCount, elapsedMs);
+      tokenCount += TOKENS_PER_POLL * pollCount;
     }
     int joinCount = sample.admittedJoinCount + sample.refusedJoinCount;
-    tokenCount = Math.clamp(tokenCount - joinCount, 0, exchanges.getPerSecond());
+    tokenCount = Math.clamp(tokenCount - joinCount, 0, polls.getPerSecond());
   }
 
   /** Returns {@code admission} with the joins that the tokens allow. The pace stays. */
@@ -36,7 +38,7 @@ final class JoinReserve {
         admission.paceMs(),
         admission.paceStepMs(),
         Math.max(admission.joinAllowance(), (int) tokenCount),
-        Math.max(admission.joinsPerSecond(), TOKENS_PER_EXCHANGE * tokenCount),
+        Math.max(admission.joinsPerSecond(), TOKENS_PER_POLL * tokenCount),
         admission.utilization(),
         admission.queueMs());
   }

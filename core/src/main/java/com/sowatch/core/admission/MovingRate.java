@@ -10,7 +10,7 @@ final class MovingRate {
   }
 
   /** Adds {@code eventCount} events that were spread over the last {@code elapsedMs}. */
-  void addEvents(int eventCount, long elapsedMs) {
+  void addEvents(double eventCount, long elapsedMs) {
     double age = elapsedMs / timeConstantMs;
     double meanWeight = age == 0 ? 1 : -StrictMath.expm1(-age) / age;
     weightedCount = weightedCount * (1 - age * meanWeight) + eventCount * meanWeight;

@@ -140,7 +140,7 @@ final class Pacer {
     // Arrivals in one second vary by the square root of their number, which matters to a small limit.
     double joinLimit = capacity * Math.min(JOIN_LOAD, 1 - 2 / Math.sqrt(Math.max(16, capacity)));
     double spareRate = Math.max(0, joinLimit - expectedLoad) / JOIN_WEIGHT;
-    double pollingLoad = load.getPerSecond() * unpacedRoundMs / Timing.PIECE_DEADLINE_MS;
+    double pollingLoad = load.getPerSecond() * getPollsPerExchange();
     double growthRate = Math.max(JOIN_GROWTH * pollingLoad, 1.5 * joinRate.getPerSecond());
     return new Admission(
         0,
@@ -149,6 +149,11 @@ final class Pacer {
         Math.min(spareRate, Math.max(MIN_JOINS_PER_SECOND, growthRate)),
         utilization,
         0);
+  }
+
+  /** Returns how many exchanges the members would send for each one if they all polled. */
+  double getPollsPerExchange() {
+    return members.getRoundMs() / Timing.PIECE_DEADLINE_MS;
   }
 
   /**

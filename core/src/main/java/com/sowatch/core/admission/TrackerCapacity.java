@@ -52,7 +52,7 @@ public final class TrackerCapacity {
     double limit = Math.min(fixedLimit, estimator.getLimit());
     Admission admission = pacer.addSample(sample, limit, estimator.isSaturated(), nowMs);
     boolean isRefilling = !estimator.isLimitUnproven() || estimator.areServersUnaffected();
-    reserve.addSample(sample, isRefilling, nowMs);
+    reserve.addSample(sample, pacer.getPollsPerExchange(), isRefilling, nowMs);
     return estimator.isLimitUnproven() && limit < Pacer.JOIN_LOAD * fixedLimit
         ? reserve.addJoins(admission)
         : admission;
