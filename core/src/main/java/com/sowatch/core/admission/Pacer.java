@@ -137,7 +137,8 @@ final class Pacer {
     }
     // An average, because a queue would let the number of members overshoot before it had filled.
     double expectedLoad = Math.max(load.getPerSecond(), members.getReturningRate());
-    // Arrivals in one second vary by the square root of their number, which matters to a small limit.
+    // Arrivals in one second vary by the square root of their number, which matters to a small
+    // limit.
     double joinLimit = capacity * Math.min(JOIN_LOAD, 1 - 2 / Math.sqrt(Math.max(16, capacity)));
     double spareRate = Math.max(0, joinLimit - expectedLoad) / JOIN_WEIGHT;
     double pollingLoad = load.getPerSecond() * getPollsPerExchange();

@@ -1,5 +1,4 @@
 package com.sowatch.core.runtime;
-import com.sowatch.protocol.Purpose;
 
 import com.sowatch.core.Batch;
 import com.sowatch.core.Sender;
@@ -10,6 +9,7 @@ import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.shard.Shard;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Hashing;
+import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Timing;

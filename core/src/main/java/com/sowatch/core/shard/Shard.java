@@ -1,5 +1,4 @@
 package com.sowatch.core.shard;
-import com.sowatch.protocol.Timing;
 
 import static com.sowatch.core.flat.Rows.NEVER;
 import static com.sowatch.core.flat.Rows.NONE;
@@ -43,6 +42,7 @@ import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Timing;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
