@@ -4,7 +4,7 @@
 A member was eleven objects with public fields, which classes in ten cyclic packages wrote. A leader held its members twice, and so did its successor. Three rounds of
 [tuning](tracker-speed.md) had gained nothing, and a synthetic flat shard suggested that the layout would halve the shard's logic. The budget for 400,000 viewers a core is about 5 µs an exchange.
 
-**Memory fell to 43%, and pauses to a fifth. CPU fell by only about 5%, and a takeover takes longer than a standby's did.**
+**Memory fell to 43%, and young pauses to about a fifth. CPU fell by only about 5%, and a takeover takes longer than a standby's did.**
 
 ## How it was measured
 `tools/benchmark-shard` records the calls to one simulated leader, and replays them on that shard alone, in groups of 64, without cryptography or I/O. `shard-sample` is one of the 12 shards of `steady`:
@@ -33,6 +33,8 @@ A digest covers every reply, notice and log record. The commit before the conver
 
 Seed 53 moves prefixes during a crowd, and then picks another holder of the same group. A leaf that splits now sorts its holders by their current keys, not by those of their insertion; I took that for the cause without isolating it.
 Twice, digests differed everywhere or in a third of the seeds. Both times the two builds had different runtimes.
+
+The checker found no violation in seeds 700,001 to 700,400 of `fault-base`, before the conversion or after it. Nor did it in 1,200 further seeds at 4918b596, or in 40 of the runs of 800 s.
 
 ## Results
 
@@ -63,7 +65,7 @@ What is still allocated is almost all the reply's records. They die young, and a
 | Number the ids before a takeover touches rows | cd0378ee | About 200 to 160 ms |
 
 ## What failed
-My guess was that cache misses were the cost. They are about a third of it. An exchange makes 680 reads and writes of rows, 1.7 searches, and scans 54 ranges, of which it scores 9 and visits 1.2.
+My guess was that cache misses were the cost. The profile suggests about a third of it. An exchange makes 680 reads and writes of rows, 1.7 searches, and scans 54 ranges, of which it scores 9 and visits 1.2.
 No method has over 7% of the profile.
 
 | Tried | Result |
