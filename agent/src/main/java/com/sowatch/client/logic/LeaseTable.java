@@ -342,7 +342,7 @@ final class LeaseTable implements SourceSelector {
     dropLeases(lease -> lease.isReplaced && (isListReady || !lease.isReady()));
     // Transfers under replaced leases can leave no room in an exchange for all the new ones.
     if (2 * leases.size() > Limits.MAX_HELD_LEASE_COUNT) {
-      long excessCount =
+      int excessCount =
           leases.stream()
                   .filter(lease -> lease.shardId == shardId)
                   .mapToInt(LeasedSource::getLeaseCount)
