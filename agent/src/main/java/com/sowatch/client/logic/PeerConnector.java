@@ -111,10 +111,11 @@ public final class PeerConnector {
 
   /** A relayed path carries one lease. */
   private static boolean isSameCircuit(@Nullable Relay first, @Nullable Relay second) {
-    return first == null || second == null
-        ? first == null && second == null
-        : first.ticket().leaseId() == second.ticket().leaseId()
-            && first.ticket().sourceIncarnation() == second.ticket().sourceIncarnation();
+    if (first == null || second == null) {
+      return first == null && second == null;
+    }
+    return first.ticket().leaseId() == second.ticket().leaseId()
+        && first.ticket().sourceIncarnation() == second.ticket().sourceIncarnation();
   }
 
   /** Starts, or starts again. */
