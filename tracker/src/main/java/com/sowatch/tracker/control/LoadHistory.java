@@ -23,6 +23,10 @@ final class LoadHistory {
   static final Duration MIN_RETENTION = Duration.ofMinutes(10);
 
   private static final int WINDOW_SAMPLE_COUNT = 10;
+
+  /** After an overload of all nodes, the others' windows still show it for up to this long. */
+  private static final int MIN_RECOVERY_MS = 1_000 * WINDOW_SAMPLE_COUNT;
+
   private static final Duration MAX_RETENTION = Duration.ofHours(4);
   private static final double MEAN_COST_WEIGHT = 1.0 / 60;
 
@@ -88,7 +92,8 @@ final class LoadHistory {
       overloadCost = NodeLoad.computeCost(load.findBusiestThread());
       overloadRate = load.sumRates();
     } else if (ageMs >= retentionMs
-        || (load.sumRates() >= overloadRate
+        || (ageMs >= MIN_RECOVERY_MS
+            && load.sumRates() >= overloadRate
             && load.findBusiestThread().utilization() <= LoadPlanner.SAFE_UTILIZATION)) {
       overloadCost = 0;
     }

@@ -255,6 +255,18 @@ class LoadPlacementTest extends ModelCluster {
   }
 
   @Test
+  void overloadThatEndsOnAllNodesWithinSecondsMovesNothing() {
+    startCluster(3, 3);
+    layout.getMemberIds().forEach(nodeId -> slowdowns.put(nodeId, 5.0));
+    assertThat(runCluster(30)).isEmpty();
+    slowdowns.remove(1);
+    assertThat(runCluster(7)).isEmpty();
+    slowdowns.clear();
+
+    assertThat(runCluster(60)).isEmpty();
+  }
+
+  @Test
   void nodeTakesNoLoadForAMinuteAfterItsCrowd() {
     startCluster(3, 6);
     joinsPerSecond = 0.1 * RATE;
