@@ -108,6 +108,8 @@ With eight busy loops, a killed node's groups had leaders after 0.24 to 0.28 s, 
 In 25 rounds, all 36,000 acknowledged entries survived. Without the sync of the segments the first round lost entries, and without the replay of the second file the third did.
 
 ## Wrong guesses
+- Replaying after every I/O error seemed the simplest rule. But a replay writes, so no replica could restart while all writes failed. Only a failed sync of a segment now causes a replay.
+- I blamed that for a hang of `AutomaticRecoveryTest.everyDiskIsFullForAWhile`, which then hung twice more. `strace` showed the cause: a tracker stopped its quarantined replicas, and could not save the control table that their restart needs. `status` then called them unreachable. They now stay quarantined until a save succeeds.
 - I expected wake-ups to be most of the cost. Two thirds of them went, and a third of the CPU.
 - I expected coalescing to remove most messages. With six trackers and 12 shards, a pair of trackers shares about one group.
 - The shared sync alone measured no gain at first, in runs one after another on a busy machine. Other threads varied by 30% between those runs.

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes appends to the segments of all groups durable with one sync. The segments remain the logs:
  * each is written after that sync, and synced itself before its records here are overwritten. So no
- * group pins this log, and it is read only after a crash or an I/O error. Thread-safe.
+ * group pins this log, and it is read only after a crash or a failed sync of a segment.
+ * Thread-safe.
  *
  * <p>Between two checkpoints, each byte of a segment is written at most once. A replay is therefore
  * idempotent, and needs no order. See journal/group-commit.md.
@@ -44,6 +45,8 @@ final class WriteAheadLog {
   private enum State {
     /** The files may have records that the segments lack. */
     NEEDS_REPLAY,
+    /** A write to the files has failed, but the segments have every durable record. */
+    NEEDS_CHECKPOINT,
     IN_USE,
     EMPTY
   }
@@ -116,18 +119,17 @@ final class WriteAheadLog {
     awaitPreviousFileSync();
     syncSegments(unsyncedPaths);
     unsyncedPaths.clear();
+    state = State.NEEDS_CHECKPOINT;
     activeFile.clear();
     previousFile.clear();
-    if (needsReplay) {
-      DurableFiles.syncDirectory(root); // The files may be new.
-    }
+    DurableFiles.syncDirectory(root); // The files may be new.
     state = State.EMPTY;
   }
 
   /** After a failed checkpoint, the next start replays the log. */
   synchronized void close() {
     try {
-      if (state == State.IN_USE) {
+      if (state != State.NEEDS_REPLAY) {
         writeCheckpoint();
       }
     } catch (IOException e) {
@@ -138,13 +140,14 @@ final class WriteAheadLog {
   }
 
   private void appendBlock(List<WriteRecord> records) throws IOException {
-    if (state == State.NEEDS_REPLAY) {
+    if (state == State.NEEDS_REPLAY || state == State.NEEDS_CHECKPOINT) {
       writeCheckpoint();
     }
-    state = State.NEEDS_REPLAY;
     if (activeFile.getPosition() >= fileBytes) {
+      state = State.NEEDS_REPLAY; // Remains if the previous file's segments could not be synced.
       switchFiles();
     }
+    state = State.NEEDS_CHECKPOINT;
     activeFile.appendBlock(records);
     state = State.IN_USE;
   }

@@ -11,6 +11,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -164,6 +165,23 @@ class WriteAheadLogTest {
     appendEntries("b");
     restartAfterCrash();
     assertEntries("a", "b");
+  }
+
+  /** A replica must be able to restart, and report its state, while every write fails. */
+  @Test
+  void logOpensAfterAFailedAppendWithoutWritingSegments() throws IOException {
+    appendEntries("a", "b");
+    Thread.currentThread().interrupt();
+    logs.get("b").appendEntries(createEntry("b"));
+    assertThat(Thread.interrupted()).isTrue();
+    FileTime oldTime = FileTime.fromMillis(0);
+    Files.setLastModifiedTime(getSegmentFile("a"), oldTime);
+
+    logs.get("b").shutdown();
+    openLog("b");
+
+    assertThat(Files.getLastModifiedTime(getSegmentFile("a"))).isEqualTo(oldTime);
+    assertEntries("a");
   }
 
   @Test

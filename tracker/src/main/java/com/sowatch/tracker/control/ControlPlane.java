@@ -288,7 +288,9 @@ public final class ControlPlane implements AutoCloseable {
   }
 
   private void applyState() throws IOException {
-    if (replicas.stopQuarantinedReplicas() || hasDiscardedReplicas.getAndSet(false)) {
+    // Their restart needs a saved copy. Until then, they stay to report their failure.
+    if ((!store.hasSaveFailed() && replicas.stopQuarantinedReplicas())
+        || hasDiscardedReplicas.getAndSet(false)) {
       appliedRevision = -1;
     }
     if (!layout.hasValue()) {

@@ -48,6 +48,7 @@ public final class ControlStore implements AutoCloseable {
   private final AtomicInteger contactIndex = new AtomicInteger();
   private final ReadBarrier barrier = new ReadBarrier();
   private final List<RepeatingTask> tasks;
+  private volatile boolean hasSaveFailed;
   private volatile @Nullable Long confirmationNs;
   private volatile int lastLeaderId = Replica.NO_LEADER;
 
@@ -289,9 +290,18 @@ public final class ControlStore implements AutoCloseable {
     fileLock.lock();
     try {
       file.saveTable();
+      hasSaveFailed = false;
+    } catch (IOException e) {
+      hasSaveFailed = true;
+      throw e;
     } finally {
       fileLock.unlock();
     }
+  }
+
+  /** Returns whether the latest {@link #saveCopy} failed. It is repeated every second. */
+  boolean hasSaveFailed() {
+    return hasSaveFailed;
   }
 
   private static <T> Supplier<T> evaluateBody(Function<Draft, T> body, Draft draft) {
