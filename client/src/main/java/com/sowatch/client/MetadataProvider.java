@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies verified manifests and parts of trees, for all of a viewer's titles. Thread-safe. */
+@SuppressWarnings("UndefinedEquals") // runningFetches compares futures by identity.
 final class MetadataProvider {
   /** A fetch times out by itself, unless bytes keep arriving. */
   static final Duration NO_TIMEOUT = Duration.ofMillis(Long.MAX_VALUE);

@@ -76,13 +76,14 @@ final class ReadScheduler implements MemoryCache {
   void requestBytes(Read read, long nowMs) {
     followReaders(nowMs);
     int piece = getPiece(read);
-    releaseReads(other -> other.reader() == read.reader() && getPiece(other) != piece, nowMs);
+    releaseReads(other -> other.reader().equals(read.reader()) && getPiece(other) != piece, nowMs);
     VerifiedBytes bytes = findBytes(read.position());
     if (bytes != null || inventory.containsPiece(title.id(), piece)) {
       agent.recordRead(read.position(), nowMs);
       read.result().complete(Optional.ofNullable(bytes));
     } else {
-      reads.removeIf(other -> other.reader() == read.reader() && !other.result().isCancelled());
+      reads.removeIf(
+          other -> other.reader().equals(read.reader()) && !other.result().isCancelled());
       reads.add(read);
       announceRead(read, nowMs);
     }
@@ -92,7 +93,8 @@ final class ReadScheduler implements MemoryCache {
   void recordRead(Object reader, long position, int byteCount, long nowMs) {
     followReaders(nowMs);
     releaseReads(
-        read -> read.reader() == reader && getPiece(read) != position / title.pieceBytes(), nowMs);
+        read -> read.reader().equals(reader) && getPiece(read) != position / title.pieceBytes(),
+        nowMs);
     agent.recordRead(position, nowMs);
     agent.countReadBytes(position, byteCount);
   }
@@ -103,7 +105,7 @@ final class ReadScheduler implements MemoryCache {
       agent.recordClose(position, nowMs);
       agent.countReadBytes(position, byteCount);
     }
-    releaseReads(read -> read.reader() == reader, nowMs);
+    releaseReads(read -> read.reader().equals(reader), nowMs);
   }
 
   /** It does not call the agent. */

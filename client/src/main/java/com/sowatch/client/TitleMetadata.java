@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * fetches the parts that reads need until the whole manifest is there. The manifest also stands in
  * for a tree that the servers do not supply. Thread-safe; never block on the event loop.
  */
+@SuppressWarnings("UndefinedEquals") // runningFetches compares futures by identity.
 final class TitleMetadata implements TitleFiles.Index, OriginDownloader.TitleState {
   /** A manifest of this size delays no start, and so is fetched before the title opens. */
   private static final int MAX_EAGER_MANIFEST_BYTES = 16 * 1_024;

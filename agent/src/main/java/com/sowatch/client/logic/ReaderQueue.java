@@ -359,7 +359,7 @@ final class ReaderQueue extends JobQueue {
     for (ReadStream stream : streams.listActiveStreams()) {
       long playbackTimeMs = Math.max(stream.lastReadMs, stream.getPlaybackTimeMs(stream.nextPiece));
       boolean isExpected =
-          stream.nextPiece < stream.endPiece && !readAhead.isOnDemand(stream)
+          (stream.nextPiece < stream.endPiece && !readAhead.isOnDemand(stream))
               ? playbackTimeMs < timeMs || (waiting == null && !jobs.isEmpty())
               : playbackTimeMs < timeMs && playbackTimeMs > updatedMs - IDLE_READER_MS;
       if (isExpected && stream.nextPiece < stream.track.endPiece() && playbackTimeMs < earliestMs) {

@@ -264,7 +264,8 @@ public final class HeartbeatScheduler {
   /** Returns when the viewer must ask for what follows the pieces that {@code peer} holds. */
   private long findCoveredMs(int peer, Demand demand) {
     long pieceCount =
-        holdings.findEndPiece(peer, demand.titleId(), demand.firstPiece()) - demand.firstPiece();
+        (long) holdings.findEndPiece(peer, demand.titleId(), demand.firstPiece())
+            - demand.firstPiece();
     Cadence cadence = demand.cadence();
     if (cadence == null) {
       return pieceCount * Timing.PIECE_DEADLINE_MS / demand.slotCount();

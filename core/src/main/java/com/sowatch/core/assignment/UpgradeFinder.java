@@ -73,8 +73,11 @@ public final class UpgradeFinder {
           .getOrAddUpgradeCandidates(rows)
           .putViewer(
               viewer, demand, locator.findIspId(viewer), hasServer, nowMs, hints.getDueMs(viewer));
-    } else if (swarm.findUpgradeCandidates() instanceof UpgradeCandidates candidates) {
-      candidates.removeViewer(viewer);
+    } else {
+      UpgradeCandidates candidates = swarm.findUpgradeCandidates();
+      if (candidates != null) {
+        candidates.removeViewer(viewer);
+      }
     }
   }
 

@@ -113,7 +113,7 @@ public final class HashIndex {
   }
 
   private int getHomeSlot(long slot) {
-    return (int) ((slot >>> LOCATION_BITS) * slots.length >>> (Long.SIZE - LOCATION_BITS));
+    return (int) (((slot >>> LOCATION_BITS) * slots.length) >>> (Long.SIZE - LOCATION_BITS));
   }
 
   private int getNextSlot(int index) {

@@ -34,6 +34,7 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The shard's swarms, the peers' entries in their tries, and the load that they cause. */
+@SuppressWarnings("EnumOrdinal") // Ordinals are kept in flat columns, and never logged.
 public final class SwarmRegistry {
   private static final int REPORTED_TITLE_COUNT = 8;
   private static final int IDLE_RETENTION_MS = 30_000;

@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
  * row: one slot of a source in a window, which stays charged to the source's {@link SlotAccounts}
  * for as long as the row exists. Neither of its members is removed before it.
  */
+@SuppressWarnings("EnumOrdinal") // Ordinals are kept in flat columns, and never logged.
 public final class Leases {
   /** A column of this many bits can hold any lease. */
   public static final int LEASE_BITS = 29;

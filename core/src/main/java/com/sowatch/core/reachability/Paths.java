@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * How to reach each member, and which members share a router. Each exchange restates it, so none of
  * it is logged.
  */
+@SuppressWarnings("EnumOrdinal") // Ordinals are kept in flat columns, and never logged.
 public final class Paths {
   /** Makes the authenticator bind a cookie to an origin, port included. */
   private record OriginSender(long getPeerId, Role getRole, Endpoint getAddress)

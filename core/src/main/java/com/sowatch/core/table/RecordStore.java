@@ -100,6 +100,7 @@ final class RecordStore {
     largeValuesByKey.forEachLong((key, bytes) -> consumer.accept(key, ByteBuffer.wrap(bytes)));
   }
 
+  @SuppressWarnings("ReferenceEquality") // Wraps each page once.
   private static void forEachCell(CellArray cells, int length, ShardTable.RecordConsumer consumer) {
     ByteBuffer value = ByteBuffer.allocate(0);
     for (int cell = 0; cell < cells.getSize(); cell++) {

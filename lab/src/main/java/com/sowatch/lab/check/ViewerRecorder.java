@@ -109,7 +109,8 @@ public final class ViewerRecorder extends ClientRecorder {
     if (transfer.getTicket() != null) {
       lists.checkTicket(transfer.getTicket(), source.getSourceId(), true, nowMs);
     }
-    if (source.getRelay() instanceof Relay relay) {
+    Relay relay = source.getRelay();
+    if (relay != null) {
       lists.checkTicket(relay.ticket(), relay.relayId(), true, nowMs);
     }
     Long corruptPeerId =
@@ -182,7 +183,8 @@ public final class ViewerRecorder extends ClientRecorder {
   public void recordHops(World world, Source source, int receivedBytes, long nowMs) {
     int from = PeerIds.getLocation(source.getSourceId());
     int to = PeerIds.getLocation(id);
-    if (source.getRelay() instanceof Relay relay) {
+    Relay relay = source.getRelay();
+    if (relay != null) {
       int via = PeerIds.getLocation(relay.relayId());
       Geography geography = world.geography();
       int relayIsp = geography.getIsp(via);

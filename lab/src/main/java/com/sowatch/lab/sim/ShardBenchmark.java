@@ -87,8 +87,11 @@ public final class ShardBenchmark {
     }
     System.out.printf("digest %016x%n", first.digest.getValue());
     printCost(cost, copyCount * (scenario.getEndMs() - scenario.getWarmUpMs()) / 1e3);
-    printState(first);
-    Reference.reachabilityFence(replays);
+    try {
+      printState(first);
+    } finally {
+      Reference.reachabilityFence(replays);
+    }
   }
 
   private static void printCost(ShardReplay.Cost cost, double seconds) {

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 
 /** Writes the calls to one simulated leader, which {@link ShardReplay} repeats. */
+@SuppressWarnings("EnumOrdinal") // A trace is replayed by the build that wrote it.
 final class ShardRecorder implements ShardObserver {
   /** A trace is a sequence of calls: the ordinal, the shard's time, and the arguments. */
   enum Call {

@@ -177,7 +177,7 @@ final class WriteAheadLog {
     try {
       previousFileSync.join();
     } catch (CompletionException e) {
-      throw new IOException("cannot sync a log segment: " + e.getCause().getMessage(), e);
+      throw new IOException("cannot sync a log segment: " + e.getMessage(), e);
     }
   }
 

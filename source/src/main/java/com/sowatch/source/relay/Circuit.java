@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The two connections of one lease at its relay. The source's bytes pass in the lease's window, at
  * its rate, in an upload slot. Handshakes and requests pass at any time, within a small allowance.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a channel to close.
 final class Circuit implements UploadGate.Upload {
   /** What may pass in each frame outside the window: a TLS handshake, or refusals. */
   private static final int SOURCE_ALLOWANCE_BYTES = 8 << 10;

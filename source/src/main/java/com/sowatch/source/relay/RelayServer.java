@@ -58,6 +58,7 @@ public final class RelayServer {
     });
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the connection to close.
   private void awaitFirstByte(Channel connection, SslContext tlsContext) {
     Future<?> timeout =
         connection

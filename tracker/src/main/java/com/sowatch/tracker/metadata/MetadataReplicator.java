@@ -173,7 +173,10 @@ public final class MetadataReplicator implements AutoCloseable {
         rankMembers(file).stream()
             .filter(url -> !url.equals(control.getAdminUrl()))
             .collect(Collectors.partitioningBy(url -> failedUrls.getIfPresent(url) != null));
-    for (URI url : Iterables.concat(urlsByFailure.get(false), urlsByFailure.get(true))) {
+    for (URI url :
+        Iterables.concat(
+            urlsByFailure.getOrDefault(false, List.of()),
+            urlsByFailure.getOrDefault(true, List.of()))) {
       try (InputStream content =
           peerClient
               .sendRequest(

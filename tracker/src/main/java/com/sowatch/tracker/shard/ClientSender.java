@@ -78,12 +78,12 @@ abstract sealed class ClientSender implements Sender {
   @Override
   public final boolean equals(@Nullable Object other) {
     return this == other
-        || other instanceof ClientSender sender
+        || (other instanceof ClientSender sender
             && getSessionKey().equals(sender.getSessionKey())
             && getAddress().equals(sender.getAddress())
             && passMacLow == sender.passMacLow
             && ticketSubject == sender.ticketSubject
-            && hasSameTransport(sender);
+            && hasSameTransport(sender));
   }
 
   /** Compares the fields of the subclass. */

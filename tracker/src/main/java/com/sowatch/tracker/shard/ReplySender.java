@@ -87,7 +87,8 @@ final class ReplySender {
   }
 
   static void writeDatagram(ByteBuffer sealed, LocalEndpoint source, Endpoint recipient) {
-    source.writeDatagram(sealed.array(), sealed.position(), sealed.remaining(), recipient);
+    source.writeDatagram(
+        sealed.array(), sealed.arrayOffset() + sealed.position(), sealed.remaining(), recipient);
   }
 
   ReplyBuffer createBuffer() {
