@@ -33,6 +33,7 @@ One file for each design decision: the problem, every option with its numbers, a
 
 - [Stability: what clients send when trackers do not answer](stability.md)
 - [Scoring stability](stability-gate.md)
+- [Overload of the whole process](overload.md)
 - [Pacing in place of saturation detection](pacing.md)
 - [Times to return, given before the overload](return-times.md)
 - [Admission by measured saturation](admission.md)
@@ -42,6 +43,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Recovery without an operator](fencing.md)
 - [A stable failover](failover.md)
 - [Why three trackers missed every failover target](failover-headroom.md)
+- [One thread for each port](serving-thread.md)
 - [Which tracker answered, and slow commits](leader-attribution.md)
 - [One capacity rule for moves and successors](capacity-rule.md)
 - [Warm starts](warm-start.md)

@@ -1,5 +1,7 @@
 # Why three trackers missed every failover target
 
+The second and third thread have since been [removed](serving-thread.md).
+
 ## Problem
 `peak` with 500,000 viewers on three trackers and three shards refused up to 0.56% of the lists, and had a list p99 of 5 to 17 s, also when leaders moved back. The suspects were a cold JIT
 compiler, the collector, building the state, `DEFERRED`, the pacer and the crowd. Nobody had looked at a new leader.

@@ -37,6 +37,10 @@ and any such change can make a seed fail again. Seed 200198 showed [another bug]
 
 **Cost.** Under overload, such a peer that dies stays listed for up to 13 s, against 9 to 13 s, and learns of a wake request later.
 
+**The third cause, fixed.** When the members' rate halves without a pace, joins leave room for the earlier rate until the members are back. `PacerTest.crowdLeavesRoomForMembersThatReturnFromAnOutage` had been an expected failure.
+
+**A fifth cause, after hints.** Seeds 100067 and 100200 again ended with 14 to 21% paced. At about 100 exchanges a second, joins filled 90% of the CPU, and the random bursts above that reached the packet limit. Not reserving a round
+while a crowd waits did not help (17 and 25%). Joins now leave two standard deviations of the arrivals free, and a viewer that is already watching in the shard is no join. The six seeds pass with both; the two were not tried apart.
+No range of seeds has been run since, so the bug stays open until one has.
+
 **Tests.** `HeldExchangesTest.slightExcessOfPeersWithoutADemandPacesNobody`, `PacerTest.waitingCrowdReplacesNoViewerUnderAShortPace`, and the six loaded seeds of `FaultScheduleTest`.
-`PacerTest.crowdLeavesRoomForMembersThatReturnFromAnOutage` shows the third cause, as an expected failure. It runs only the pacer, without a random number or a clock, so no other change can flip it.
-The six seeds are ordinary tests of the whole simulation. At d0c7cd97, none had a paced reply in its last 30 s, and 0.3 to 3.2% of the needs were unanswered, against limits of 10%.

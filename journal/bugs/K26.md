@@ -12,4 +12,7 @@ One gap: if only inbound packets are limited, a tracker could send every member 
 
 The documented guarantee is an answer or a time to return, which holds. Every such viewer keeps its list, and can ask a server directly.
 
-**Test.** `OverloadTest.membersAtThreeTimesCapacityAreAnsweredFromTheStart`, an expected failure.
+Hints do not close that gap. With intervals of 10 s, telling every member at a third of an exchange's cost takes the whole capacity for 10 s, in which they all send anyway.
+At ten times the capacity, both times to return can pass before a viewer is reached, and 5% of the needs on real trackers had neither.
+
+**Tests.** `OverloadTest.membersAtThreeTimesCapacityAreAnsweredFromTheStart` and `membersAtElevenTimesTheCpuAreAnsweredOrDelayedExplicitly`, expected failures.

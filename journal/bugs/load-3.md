@@ -45,4 +45,14 @@ That best case would take election timeouts that grow with the scheduling delay,
 
 During the collapse, the trackers still refused 1,940 of 3,560 exchanges a second as non-leaders, which the lab counts as no answer. No piece was late, because viewers asked servers directly.
 
-**Test.** `OverloadTest.membersAtElevenTimesTheCpuAreAnsweredOrDelayedExplicitly`, an expected failure. It shows the missing answers, not the collapse.
+**Fourth attempt: mostly fixed.** [A starved tracker now adapts](../overload.md), and trackers with a core each hold up to ten times their capacity. Two tests still fail, both at under a tenth of a core for each tracker:
+
+| Test | Before | Now | Required |
+|---|---|---|---|
+| Half of the former CPU time, by a quota: share of the former goodput | 0 | 18 to 22% | 25% |
+| An eleventh, beside busy loops: acknowledgements a second | 0 | 16 | 55 |
+
+In the first, no shard changes its leader. The serving thread gets a third of the quota, and an exchange costs it twice the usual time, or more while the overload's new code paths are compiled.
+In the second, the metrics, the timers and the compiler take most of each rare turn.
+
+**Tests.** The system tests `load/cpu_overload_collapses_within_promised_range` and `load/cpu_saturation_collapses_goodput`, both expected failures.

@@ -1,0 +1,45 @@
+# Overload of the whole process
+
+## Problem
+[Pacing](pacing.md) held in `sim`, but real trackers under a CPU quota fell to 4% of their goodput at 1.5 times their capacity ([load-3](bugs/load-3.md)). Three classes also chose refusals of their own.
+
+## Method
+Three real trackers with three shards, and the generator on two other cores, on a busy machine. One run each, so small differences mean nothing.
+
+| Setting | What it is |
+|---|---|
+| Whole cores | `load/overload_on_whole_cores_keeps_goodput`. Each tracker has a core, and an agent adds CPU time to each request until 20,000 viewers are a multiple of the capacity. A discard is therefore cheaper, relative to an exchange, than it really is |
+| Quota | Half of the CPU time that each tracker used before: about 0.09 cores, in periods of 20 ms |
+| Busy loops | An eleventh of that time, on one core with about 50 other processes |
+
+Each thread's CPU time and wake-ups came from `schedstat`. At 50,000 polling viewers a tracker used, in ms a second: compiler 100, serving 71, replication 85, metrics and node reports 15, other periodic tasks 20.
+Only the second follows the load, and only that did the simulator charge.
+
+## Steps
+| Change | Why | Result by itself |
+|---|---|---|
+| `AdmissionController` decides every refusal for load | The serving thread and the runtime had their own. The shard keeps its limits on state, which need its tables | No change of behavior |
+| Datagrams [wait undecrypted](serving-thread.md) | | Quota: still every leader stepped down within 35 s, and goodput was 0 |
+| `SchedulingDelay` samples how late a sleeping thread wakes. Timeouts for live peers, the batch interval and periodic tasks grow with it. Serving threads get nice 5 | A starved process blamed its peers, and no pace lowered its fixed cost | Quota: no shard changed its leader in five runs, and goodput was 2 to 6% of the former rate. The control group had one election |
+| Servers get every second turn of a saturated thread | They were discarded like viewers | `sim` at 11 times: no server expires; 8 did |
+| Threads that lead nothing shed viewers while a leader's thread is busy and gets under 85% of its time | Lost exchanges are retried at followers. On one core, their threads took two thirds of it | Whole cores at 3 times: goodput from 58% to 82% of the capacity, unanswered needs from 9.5% to 2.2% |
+| Under a quota of up to half a core, all threads move to one processor | Linux hands a quota to whichever processor asks, so the compiler got a quarter of it at any nice value. Each hop of a commit also waited for another period | Quota: goodput from 2% to 17% of the former rate |
+| A copy of an exchange whose reply waits for a slow commit is not decided again | Clients repeat a list request after 100 ms | Not measured by itself |
+| The round of a saturation follows the intervals that were given, and the mean capacity | Hints lengthened the intervals, and the lowest of the first estimates had set the pace | Unit tests only |
+| A pace ends when the capacity has risen and the demand fits | The queue drained in real time, which took as long as the pace | Whole cores: no paced reply from 5 s after the end |
+
+Replies also have `SO_PRIORITY` 2, so a queue with priority bands sends replication first. That was not measured.
+
+## Results
+RESULTS
+
+## The simulator
+`process_cores` gives a simulated tracker one queue for its exchanges, 0.35 ms for each batch on each replica, and 0.035 cores of periodic tasks. The queue's length is its scheduling delay, which delays commits and heartbeats.
+At half of the CPU that it needs, a tracker that ignores the delay, as dc6fd203 did, acknowledges nothing from second 20 on. With the production rules it acknowledges over 95%. The model has no compiler, so it is too kind there.
+
+## Wrong guesses
+- **Nice values would protect replication under a quota.** They are compared only within one processor.
+- **Lowering the serving threads was free.** The compiler's nice value of 10 then gave it a quarter of a core, so it is now 15.
+- **Late wake-ups are part of an exchange's cost.** Fewer exchanges do not shorten them, so they now count only toward the utilization.
+- **A test with one shard.** The planner rightly tried the two idle trackers, and each new leader had to learn the demand again.
+- **Telling a new leader its member count**, so that it can pace a whole round at once, was rejected on paper: a cold leader's first second would then pace its viewers past their stamps.
