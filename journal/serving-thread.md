@@ -21,6 +21,17 @@ The cache holds only results of MACs. Expiry, withdrawal and the content tag are
 
 The price is that a tracker runs only on Linux, which the README already required.
 
+## Result
+`tools/benchmark-trackers 0.25 110 60` on 32 vCPUs, three alternating runs. The new build, 6b57fbc9, also had the other changes of that hour, but neither hints in use, flat tables nor group commit.
+
+| Build | Viewers a core | Threads of the data path, cores |
+|---|---|---|
+| dc6fd203 | 62,033 (void), 92,928, 94,191 | 2.97 |
+| One thread | 104,223, 107,169, 104,550 | 2.42 |
+
+That is 22 µs an exchange, twice the floor, and now all on one thread, where the shard's thread had 11. Hints halve the exchanges of a viewer, so a shard should keep about its failover headroom.
+That is an estimate: `tools/benchmark-failover` was not run.
+
 ## Cipher
 Opening 256 bytes and sealing 130 under a new key each time, on a Xeon with VAES; the best of six loops over 4,096 keys.
 
@@ -31,8 +42,10 @@ Opening 256 bytes and sealing 130 under a new key each time, on a Xeon with VAES
 | OpenSSL 3's EVP, through the foreign function API | 1.15 | 0 |
 | Nettle 3, likewise | 0.49 | 0 |
 
-So the JDK forces 2.3 KB for each exchange: it clones the key, expands it for both directions, and builds new GHASH and counter objects. Nettle is the only large gain, about a tenth of the thread by the profile below.
-It is a system library whose ABI changes with its major version, and no Maven artifact carries it. An earlier round [removed it as an option](tracker-speed.md#tuning-that-was-weighed-against-its-size).
+So the JDK forces 2.3 KB for each exchange: it clones the key, expands it for both directions, and builds new GHASH and counter objects.
+
+Nettle was built (4467e1f0), and removed by "Return to the JDK's cipher". In a real tracker it took 0.66 of the time of `sendmmsg`, against the JDK's 0.79: about 2% of the thread, where the loop had promised 7%.
+That was one profile each, at only 33 and 72 exchanges a batch, so with cold caches. Either gain is too small for a required system library whose ABI changes with its major version.
 
 ## What is left
 A profile of three real trackers at 3,600 exchanges a second each, on a loaded machine, before the flat tables. An exchange took 20 µs.

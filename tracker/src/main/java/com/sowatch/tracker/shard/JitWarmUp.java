@@ -56,7 +56,7 @@ final class JitWarmUp {
           new int[] {8, 4, 4}, 2, new SyntheticNetwork.TierCosts(1, 3, 10, 50), 0.2, 1);
   private final KeyRing keyRing = KeyRing.generate();
   private final ClientCodec clientCodec = new ClientCodec();
-  private final TrackerCodec codec = new TrackerCodec(keyRing, new NettleAesGcm());
+  private final TrackerCodec codec = new TrackerCodec(keyRing);
   private final ShardTable table = new ShardTable();
   private final List<Client> clients =
       IntStream.range(0, CLIENT_COUNT).mapToObj(Client::new).toList();

@@ -6,7 +6,6 @@ import com.sowatch.protocol.wire.TrackerCodec;
 /** The ciphers of one serving thread, for its tracker's current key ring. Not thread-safe. */
 final class ThreadKeys {
   private final NodeState node;
-  private final NettleAesGcm cipher = new NettleAesGcm();
   private KeyRing keyRing;
   private TrackerCodec codec;
   private GrantChecker grants;
@@ -14,7 +13,7 @@ final class ThreadKeys {
   ThreadKeys(NodeState node) {
     this.node = node;
     keyRing = node.keyRing;
-    codec = new TrackerCodec(keyRing, cipher);
+    codec = new TrackerCodec(keyRing);
     grants = new GrantChecker(keyRing);
   }
 
@@ -23,7 +22,7 @@ final class ThreadKeys {
   void refreshKeyRing() {
     if (keyRing != node.keyRing) {
       keyRing = node.keyRing;
-      codec = new TrackerCodec(keyRing, cipher);
+      codec = new TrackerCodec(keyRing);
       grants = new GrantChecker(keyRing);
     }
   }
