@@ -31,7 +31,16 @@ Only the second follows the load, and only that did the simulator charge.
 Replies also have `SO_PRIORITY` 2, so a queue with priority bands sends replication first. That was not measured.
 
 ## Results
-RESULTS
+| Whole cores | Goodput over capacity | Needs with neither an answer nor a time to return | Leader changes | Server expiries |
+|---|---|---|---|---|
+| 1.5 times | 95% | 0.10% | 1, five seconds after the end | 0 |
+| 3 times | 88% | 0.93% | 0 | 0 |
+| 10 times | 102%, since the capacity is estimated | 5.4% | 0 | 0 |
+
+No reply had a pace 10 s after the end, but viewers keep the pace that they were given, for up to a minute. The one move probably went to the tracker whose window had cleared first, so a tracker now keeps its
+overload's cost for 10 s more.
+
+Under the quota, three runs kept 22%, 18% and 21% of the former goodput, where the test requires 25%. Beside busy loops, 16 acknowledgements a second remained of the required 55. [load-3](bugs/load-3.md) stays open for those two.
 
 ## The simulator
 `process_cores` gives a simulated tracker one queue for its exchanges, 0.35 ms for each batch on each replica, and 0.035 cores of periodic tasks. The queue's length is its scheduling delay, which delays commits and heartbeats.
