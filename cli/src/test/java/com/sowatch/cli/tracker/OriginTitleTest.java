@@ -60,6 +60,7 @@ class OriginTitleTest {
   private final CloseStack resources = new CloseStack();
   private final Map<String, byte[]> files = new ConcurrentHashMap<>();
   private final Map<String, String> queriesByPath = new ConcurrentHashMap<>();
+  private final Map<String, String> redirectsByPath = new ConcurrentHashMap<>();
   private volatile String requiredQuery = "";
   @TempDir Path directory;
   private SingleTracker single;
@@ -179,7 +180,7 @@ class OriginTitleTest {
   }
 
   @Test
-  void changedOriginFailsTheReadAndTheStatus() throws Exception {
+  void changedOriginFailsTheReadAndTheStatusUntilTheTitleIsReplaced() throws Exception {
     publishFilm("");
     startAccountService("");
     String path = formatSegmentPath(200);
@@ -193,6 +194,49 @@ class OriginTitleTest {
         .singleElement()
         .asString()
         .contains("\"film\"", "has changed");
+
+    publishFilm("", "--replace");
+
+    await().atMost(TIMEOUT).until(() -> single.client.getStatus().isReady());
+  }
+
+  @Test
+  void filesThatDifferOnlyInTheirQueriesAreRefused() {
+    files.put("a.ts", new byte[100]);
+    files.put("b.ts", new byte[200]);
+    putPlaylist("selected.m3u8", "a.ts?hidden=0", "a.ts?hidden=1");
+    putPlaylist("versioned.m3u8", "a.ts?v=0", "b.ts?v=1", "a.ts?v=0");
+
+    assertThat(single.runner.tryCommand("publish", originUrl + "selected.m3u8").errors())
+        .contains("'a.ts' is named with different queries")
+        .doesNotContain("hidden");
+    single.runner.runCommand("publish", originUrl + "versioned.m3u8");
+  }
+
+  @Test
+  void playlistThatIsRedirectedWithoutItsFilesIsRefused() {
+    files.put("latest/a.ts", new byte[100]);
+    files.put("v2/a.ts", new byte[200]);
+    putPlaylist("v2/film.m3u8", "a.ts");
+    redirectsByPath.put("latest/film.m3u8", "v2/film.m3u8");
+    redirectsByPath.put("v2/alias.m3u8", "v2/film.m3u8");
+
+    assertThat(single.runner.tryCommand("publish", originUrl + "latest/film.m3u8").errors())
+        .contains("'a.ts' is not redirected");
+    single.runner.runCommand("publish", originUrl + "v2/alias.m3u8");
+    redirectsByPath.put("latest/a.ts", "v2/a.ts");
+    single.runner.runCommand("publish", originUrl + "latest/film.m3u8");
+  }
+
+  @Test
+  void playlistWithoutItsExtensionIsRefused() {
+    putPlaylist("hls", "a.ts");
+    files.put("dash", "<?xml version=\"1.0\"?>\n<MPD type=\"static\"/>".getBytes(UTF_8));
+
+    for (String path : List.of("hls", "dash")) {
+      assertThat(single.runner.tryCommand("publish", originUrl + path).errors())
+          .contains("must end in .m3u8 or .mpd");
+    }
   }
 
   @Test
@@ -272,6 +316,13 @@ class OriginTitleTest {
     return "v\u00eddeo/a+" + index + ".ts";
   }
 
+  private void putPlaylist(String path, String... references) {
+    String segments = "#EXTINF:1,\n" + String.join("\n#EXTINF:1,\n", references);
+    files.put(
+        path,
+        ("#EXTM3U\n#EXT-X-TARGETDURATION:1\n" + segments + "\n#EXT-X-ENDLIST\n").getBytes(UTF_8));
+  }
+
   private void publishFilm(String query, Object... options) {
     // With small pieces, the title opens before its manifest has arrived.
     Stream<Object> command =
@@ -316,6 +367,12 @@ class OriginTitleTest {
   }
 
   private void sendFile(HttpCall call) throws IOException {
+    String target = redirectsByPath.get(call.getPathParameter("path"));
+    if (target != null) {
+      call.setResponseHeader("Location", originUrl + target);
+      call.sendHeaders(302, 0);
+      return;
+    }
     String query =
         Objects.requireNonNullElse(URI.create(call.getRequestTarget()).getRawQuery(), "");
     byte[] bytes = files.get(call.getPathParameter("path"));

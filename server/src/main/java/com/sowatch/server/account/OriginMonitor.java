@@ -41,7 +41,7 @@ final class OriginMonitor implements AutoCloseable {
   private static final int MAX_CONCURRENT_CHECK_COUNT = 4;
   private static final int ATTEMPT_COUNT = 2;
 
-  /** Returns where a title is now, or null if it is no longer delivered. */
+  /** Returns where a title is now, or null if it is replaced or no longer delivered. */
   interface Locator {
     @Nullable TitleLocation findLocation(CatalogueEntry entry)
         throws IOException, InterruptedException;

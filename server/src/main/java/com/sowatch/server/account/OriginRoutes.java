@@ -105,7 +105,7 @@ final class OriginRoutes implements AutoCloseable {
         new OriginMonitor(
             admin,
             followerId,
-            this::findLocation,
+            this::findCurrentLocation,
             metadata,
             signer,
             OriginClient.Settings.fromTrustFile(config.originTrustFile()));
@@ -309,6 +309,13 @@ final class OriginRoutes implements AutoCloseable {
   private void requestCheck(Request request) throws IOException {
     monitor.requestCheck(request.entry, parsePiece(request));
     request.call.sendHeaders(202, 0);
+  }
+
+  /** A replaced title is not checked, since replacing is the repair for a changed origin. */
+  private @Nullable TitleLocation findCurrentLocation(CatalogueEntry entry)
+      throws IOException, InterruptedException {
+    TitleRecord record = catalogue.getEffectiveRecords().findRecord(entry);
+    return record != null && record.isCurrent() ? findLocation(entry) : null;
   }
 
   private @Nullable TitleLocation findLocation(CatalogueEntry entry)

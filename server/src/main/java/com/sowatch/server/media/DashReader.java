@@ -60,7 +60,7 @@ final class DashReader {
         for (MpdElement adaptationSet : period.listChildren("AdaptationSet")) {
           for (MpdElement representation : adaptationSet.listChildren("Representation")) {
             List<MpdElement> levels = List.of(mpd, period, adaptationSet, representation);
-            for (String basePath : resolveBasePaths(path, levels)) {
+            for (String basePath : resolveBasePaths(directory, path, levels)) {
               new DashRepresentation(
                       directory, builder.addRendition(startSeconds), levels, basePath, seconds)
                   .addFiles();
@@ -86,21 +86,19 @@ final class DashReader {
     for (MpdElement child : levels.getLast().listChildren()) {
       Optional<String> fontUrl = child.findFontUrl().filter(url -> !url.startsWith("data:"));
       if (fontUrl.isPresent()) {
-        for (String basePath : resolveBasePaths(path, levels)) {
+        for (String basePath : resolveBasePaths(directory, path, levels)) {
           builder
               .addRendition()
-              .addAuxiliaryFile(PackageDirectory.resolveReference(basePath, fontUrl.get()));
+              .addAuxiliaryFile(directory.resolveReference(basePath, fontUrl.get()));
         }
       }
       if (child.getName().equals("ContentSteering")
           && !PackageDirectory.isRemote(child.getText())) {
-        builder
-            .addRendition()
-            .addAuxiliaryFile(PackageDirectory.resolveReference(path, child.getText()));
+        builder.addRendition().addAuxiliaryFile(directory.resolveReference(path, child.getText()));
       }
       if (child.findAttribute("schemeIdUri").filter(MPD_LIST_SCHEMES::contains).isPresent()) {
         for (String url : child.findAttribute("value").orElse("").split("\\s+", -1)) {
-          readMpd(directory, builder, PackageDirectory.resolveReference(path, url));
+          readMpd(directory, builder, directory.resolveReference(path, url));
         }
       }
       if (NESTED_LEVEL_NAMES.indexOf(child.getName()) == levels.size() - 1) {
@@ -140,14 +138,14 @@ final class DashReader {
   }
 
   /** A player may choose any of an element's base URLs, so each must have the files. */
-  private static List<String> resolveBasePaths(String mpdPath, List<MpdElement> levels)
-      throws IOException {
+  private static List<String> resolveBasePaths(
+      PackageFiles directory, String mpdPath, List<MpdElement> levels) throws IOException {
     List<String> basePaths = List.of(mpdPath);
     for (MpdElement level : levels) {
       Set<String> resolvedPaths = new LinkedHashSet<>();
       for (MpdElement baseUrl : level.listChildren("BaseURL")) {
         for (String basePath : basePaths) {
-          resolvedPaths.add(PackageDirectory.resolveReference(basePath, baseUrl.getText()));
+          resolvedPaths.add(directory.resolveReference(basePath, baseUrl.getText()));
         }
         Arguments.checkRange("the number of base URLs", resolvedPaths.size(), 1, 100);
       }

@@ -195,7 +195,7 @@ final class DashRepresentation {
   }
 
   private String resolvePath(String reference) throws IOException {
-    return PackageDirectory.resolveReference(basePath, reference);
+    return directory.resolveReference(basePath, reference);
   }
 
   private Optional<String> findAttribute(String name) {

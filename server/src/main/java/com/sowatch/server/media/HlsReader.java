@@ -155,7 +155,7 @@ final class HlsReader {
       rendition.uri().ifPresent(uris::add);
     }
     for (String uri : uris) {
-      readPlaylist(PackageDirectory.resolveReference(path, uri), false);
+      readPlaylist(directory.resolveReference(path, uri), false);
     }
   }
 
@@ -172,9 +172,9 @@ final class HlsReader {
       if (segment.segmentMap().isPresent()) {
         SegmentMap map = segment.segmentMap().get();
         rendition.addHead(
-            PackageDirectory.resolveReference(path, map.uri()), getEndOffset(map.byteRange(), 0));
+            directory.resolveReference(path, map.uri()), getEndOffset(map.byteRange(), 0));
       }
-      String segmentPath = PackageDirectory.resolveReference(path, segment.uri());
+      String segmentPath = directory.resolveReference(path, segment.uri());
       endOffset = getEndOffset(segment.byteRange(), endOffset);
       if (!segment.gap()) {
         long startOffset = endOffset - segment.byteRange().map(ByteRange::length).orElse(0L);
@@ -188,7 +188,7 @@ final class HlsReader {
     Rendition extras = builder.addRendition();
     for (String line : text.lines().toList()) {
       for (String uri : listAttributeUris(line)) {
-        String namedPath = PackageDirectory.resolveReference(path, uri);
+        String namedPath = directory.resolveReference(path, uri);
         if (KEY_PATTERN.matcher(line).lookingAt()) {
           extras.addKeyFile(namedPath);
         } else if (PLAYLIST_TAG_PATTERN.matcher(line).lookingAt()) {
@@ -218,7 +218,7 @@ final class HlsReader {
     for (JsonNode asset : Json.MAPPER.readTree(readText(listPath)).path("ASSETS")) {
       String uri = asset.path("URI").asString();
       if (!PackageDirectory.isRemote(uri)) {
-        addNamedFile(extras, PackageDirectory.resolveReference(listPath, uri));
+        addNamedFile(extras, directory.resolveReference(listPath, uri));
       }
     }
   }

@@ -1,5 +1,7 @@
 package com.sowatch.server.media;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sowatch.protocol.OriginFiles;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.server.origin.OriginReader;
@@ -10,21 +12,31 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 
 /** A packager's output on an origin. The lengths of its files are requested concurrently. */
 public final class OriginPackage implements PackageFiles {
   private static final int CONCURRENT_REQUEST_COUNT = 32;
+  private static final int SNIFFED_BYTES = 1_024;
+  private static final Pattern PLAYLIST_START_PATTERN =
+      Pattern.compile("\\uFEFF?\\s*(?:#EXTM3U|(?=<)[^\\x00]*<(?:\\w+:)?MPD[\\s>])");
 
   private final OriginReader reader;
   private final ExecutorService executor;
   private final Map<String, Future<Long>> byteCounts = new HashMap<>();
+  private final Map<String, String> queriesByPath = new HashMap<>();
+
+  /** Those that were redirected to another directory, until one of their files is checked. */
+  private final Set<String> redirectedPlaylistPaths = new HashSet<>();
 
   private OriginPackage(OriginReader reader, ExecutorService executor) {
     this.reader = reader;
@@ -38,6 +50,17 @@ public final class OriginPackage implements PackageFiles {
 
   public static boolean isPackage(URI url) {
     return PackageReader.isPlaylist(findFileName(url));
+  }
+
+  /** Throws if the single file at the reader's URL, of {@code byteCount} bytes, is a playlist. */
+  public static void checkNotPlaylist(OriginReader reader, long byteCount) throws IOException {
+    byte[] start =
+        reader.readRange(
+            OriginFiles.forSingleFile(byteCount), 0, (int) Math.min(byteCount, SNIFFED_BYTES));
+    if (PLAYLIST_START_PATTERN.matcher(new String(start, UTF_8)).lookingAt()) {
+      throw new IOException(
+          "the file on " + reader + " is a playlist, so its URL's path must end in .m3u8 or .mpd");
+    }
   }
 
   /** Reads the playlist at the reader's URL, and what it names. */
@@ -55,6 +78,21 @@ public final class OriginPackage implements PackageFiles {
     }
   }
 
+  /** A title has one file for a path, but an origin may select a file by the query. */
+  @Override
+  public String resolveReference(String basePath, String reference) throws IOException {
+    String path = PackageDirectory.resolveTarget(basePath, reference);
+    String target = reference.strip().replaceFirst("(?s)#.*", "");
+    String query = target.replaceFirst("^[^?]*\\??", "");
+    boolean namesFile = !target.isEmpty() && !path.isEmpty() && !path.endsWith("/");
+    if (namesFile && !queriesByPath.computeIfAbsent(path, _ -> query).equals(query)) {
+      throw new IOException(
+          PackageDirectory.quoteText(path)
+              + " is named with different queries; each file needs a path of its own");
+    }
+    return path;
+  }
+
   @Override
   public boolean containsFile(String path) throws IOException {
     try {
@@ -70,7 +108,8 @@ public final class OriginPackage implements PackageFiles {
   }
 
   @Override
-  public void addFile(String path) {
+  public void addFile(String path) throws IOException {
+    checkRedirect(path);
     byteCounts.put(path, executor.submit(() -> reader.readByteCount(path)));
   }
 
@@ -103,10 +142,30 @@ public final class OriginPackage implements PackageFiles {
   @Override
   public byte[] readPlaylist(String path) throws IOException {
     try {
-      return AbsoluteReferences.makeRelative(
-          reader.readFile(path, FileIndex.MAX_ENCODED_BYTES), path, reader.url());
+      OriginReader.WholeFile file = reader.readFile(path, FileIndex.MAX_ENCODED_BYTES);
+      byte[] bytes = AbsoluteReferences.makeRelative(file.bytes().array(), path, reader.url());
+      // A redirect does not change what absolute references name.
+      if (file.isFromOtherDirectory() && file.bytes().equals(ByteBuffer.wrap(bytes))) {
+        redirectedPlaylistPaths.add(path);
+      }
+      return bytes;
     } catch (OriginException e) {
       throw describeFailure(path, e);
+    }
+  }
+
+  /**
+   * Players resolve references against a playlist's URL after its redirects. The files at the URL
+   * before them are the same only if they are redirected too.
+   */
+  private void checkRedirect(String path) throws IOException {
+    if (redirectedPlaylistPaths.removeIf(
+            playlist -> path.startsWith(playlist.substring(0, playlist.lastIndexOf('/') + 1)))
+        && !reader.isRedirected(path)) {
+      throw new IOException(
+          PackageDirectory.quoteText(path)
+              + " is not redirected, but its playlist is redirected to another directory; publish"
+              + " the URL that the redirect leads to");
     }
   }
 

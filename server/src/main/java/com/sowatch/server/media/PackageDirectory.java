@@ -63,7 +63,7 @@ final class PackageDirectory implements PackageFiles {
    *
    * @param basePath of a file, or of a directory with a final slash
    */
-  static String resolveReference(String basePath, String reference) throws IOException {
+  static String resolveTarget(String basePath, String reference) throws IOException {
     String encodedPath = QUERY_PATTERN.matcher(reference.strip()).replaceFirst("");
     if (ABSOLUTE_PATTERN.matcher(encodedPath).lookingAt()) {
       throw refuseReference(reference, "is a URL or an absolute path; expected a relative path");

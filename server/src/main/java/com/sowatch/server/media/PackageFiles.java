@@ -8,6 +8,13 @@ import java.nio.ByteBuffer;
  * separator.
  */
 interface PackageFiles {
+  /**
+   * Returns the path that a playlist's reference names. See {@link PackageDirectory#resolveTarget}.
+   */
+  default String resolveReference(String basePath, String reference) throws IOException {
+    return PackageDirectory.resolveTarget(basePath, reference);
+  }
+
   boolean containsFile(String path) throws IOException;
 
   /**

@@ -24,6 +24,9 @@ public record OriginReader(OriginClient client, URI url, OriginSigner signer, in
   private static final Duration SIGNATURE_VALIDITY = Duration.ofHours(1);
   private static final int FIRST_RETRY_DELAY_MS = 250;
 
+  /** {@code isFromOtherDirectory} if a redirect has left the file's directory. */
+  public record WholeFile(ByteBuffer bytes, boolean isFromOtherDirectory) {}
+
   /**
    * By a range request, since a presigned URL does not allow HEAD. {@code path} is empty for a
    * single file.
@@ -41,10 +44,31 @@ public record OriginReader(OriginClient client, URI url, OriginSigner signer, in
     });
   }
 
-  public byte[] readFile(String path, int maxBytes) throws IOException {
+  public WholeFile readFile(String path, int maxBytes) throws IOException {
     return repeatRead(() -> {
-      try (OriginRequest request = client.createRequest(locateFile(path))) {
-        return request.readFile(maxBytes, _ -> {});
+      URI fileUrl = locateFile(path);
+      try (OriginRequest request = client.createRequest(fileUrl)) {
+        byte[] bytes = request.readFile(maxBytes, _ -> {});
+        return new WholeFile(
+            ByteBuffer.wrap(bytes),
+            !request.getFinalUrl().resolve(".").equals(fileUrl.resolve(".")));
+      }
+    });
+  }
+
+  /** Returns whether the origin answers a request for the file with a redirect. */
+  public boolean isRedirected(String path) throws IOException {
+    return repeatRead(() -> {
+      URI fileUrl = locateFile(path);
+      try (OriginRequest request = client.createRequest(fileUrl)) {
+        try {
+          var _ = request.readRange(0, 1);
+        } catch (OriginException e) {
+          if (e.getFault() != OriginException.Fault.MISSING) {
+            throw e;
+          }
+        }
+        return !request.getFinalUrl().equals(fileUrl);
       }
     });
   }

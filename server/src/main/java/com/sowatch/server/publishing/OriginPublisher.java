@@ -169,9 +169,10 @@ public final class OriginPublisher implements AutoCloseable {
       FileIndex index = OriginPackage.readIndex(readers.getFirst(), pieceBytes);
       return new TitleSource(index.computeLayout(pieceBytes), List.of(), index);
     }
+    long byteCount = readByteCount();
+    OriginPackage.checkNotPlaylist(readers.getFirst(), byteCount);
     var sample = new TitleSource.Extent(sampleFile, FileStamp.readStamp(sampleFile), 0, 0);
-    return new TitleSource(
-        new Manifest.Layout(readByteCount(), pieceBytes, 0), List.of(sample), null);
+    return new TitleSource(new Manifest.Layout(byteCount, pieceBytes, 0), List.of(sample), null);
   }
 
   /**

@@ -58,6 +58,7 @@ public final class OriginRequest implements AutoCloseable {
   /** Completes when the request is closed, and fails when it times out. */
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
 
+  private URI finalUrl;
   private InputStream body = InputStream.nullInputStream();
   private long remainingBytes;
   private long fileLength = -1;
@@ -67,6 +68,7 @@ public final class OriginRequest implements AutoCloseable {
   OriginRequest(OriginClient client, URI url) {
     this.client = client;
     this.url = url;
+    finalUrl = url;
   }
 
   /** Sends {@code value} with the first request, and never with one that follows a redirect. */
@@ -83,6 +85,11 @@ public final class OriginRequest implements AutoCloseable {
   /** Returns the status of the latest response, or 0. */
   public int getStatus() {
     return lastStatus;
+  }
+
+  /** Returns the URL that gave the response, after any redirects. It may contain secrets. */
+  public URI getFinalUrl() {
+    return finalUrl;
   }
 
   /** Returns the length of the whole file by the response to {@link #openRange}, or -1. */
@@ -219,6 +226,7 @@ public final class OriginRequest implements AutoCloseable {
       }
       ClassicHttpResponse response = sendMessage(method, target);
       if (!REDIRECT_STATUSES.contains(response.getCode())) {
+        finalUrl = target;
         return response;
       }
       if (redirectCount == MAX_REDIRECT_COUNT) {
