@@ -3,7 +3,7 @@
 import collections
 import math
 
-from protocol.client import LEASE_SECONDS
+from protocol.client import FIRST_VIEWER_ID, LEASE_SECONDS
 from protocol.credentials import Credential
 from protocol.encoding import encode_holdings
 from protocol.grants import CELLS_PER_FRAME, decode_access_pass, decode_ticket, is_ticket_authentic
@@ -128,8 +128,13 @@ class ExtendedChecker(Checker):
         self.server_ids = []
         self.deferred_checks = collections.deque()
         self.grant_times = collections.defaultdict(list)
+        self.has_background = False
         self.relayed_paths = {}
         self.relay_lease_terms = {}
+
+    def handle_background(self, event):
+        """A relay forwards any title, so the lab's viewers and the audit's relay for each other."""
+        self.has_background = True
 
     def handle_origin(self, event):
         self.origin_port = event["port"]
@@ -505,7 +510,12 @@ class ExtendedChecker(Checker):
                         f"{event['reply']['shard_id']}, expected at most {limit}",
                     )
 
-        if lease_count and not self.clients[event["peer_id"]]["is_probe"]:
+        may_have_unseen_leases = self.has_background and has_capability(request, RELAYS_CAPABILITY)
+        if (
+            lease_count
+            and not self.clients[event["peer_id"]]["is_probe"]
+            and not may_have_unseen_leases
+        ):
             self.deferred_checks.append((event["time"] + 4, check_count))
 
     def check_free_server(self, event, request):
@@ -687,6 +697,9 @@ class ExtendedChecker(Checker):
         lease = {**assignment, **assignment["relay"], "source_id": relay_id}
         relay, ticket = self.clients.get(relay_id), decode_ticket(lease["ticket"])
         relayed_count = sum("relay" in each for each in event["reply"]["list"]["assignments"])
+        if relay is None and self.has_background and relay_id < FIRST_VIEWER_ID:
+            self.counts["assignments relayed by the background"] += 1
+            return
         self.counts["relayed assignments"] += 1
         if (
             relay is None

@@ -123,7 +123,9 @@ def record_history(options, workload_class, injector_class):
     testbed.found_cluster(options.tracker_count)
     wait_until(testbed.is_ready, "a ready cluster", READY_TIMEOUT_SECONDS)
     background = options.background_viewer_count and start_background_load(testbed, options)
-    if not background:
+    if background:
+        history.record_event("background")
+    else:
         publish_first_map(testbed)
     title_ids = [testbed.register_title(f"audit-{index}") for index in range(AUDIT_TITLE_COUNT)]
     probe_title_id = testbed.register_title("probe")
