@@ -1,7 +1,7 @@
 # Protocol viewers
 
-**They load trackers as full viewers do, but the cost target was missed.** It was 6 cores and 5 GB for 1.9M. A protocol viewer costs 80 to 90% of a
-full one's CPU, and almost its 7 KB. No run had more than 500,000 viewers.
+**They load trackers as full viewers do, but the cost target was missed.** It was 6 cores and 5 GB for 1.9M. With [emulated transfers](#emulated-transfers), 2M viewers
+take 17 cores and 16 GB of live objects, and no run of that size has been valid. The other sections predate that, and hints.
 
 ## Problem
 The generator needs [15 cores for 2M full viewers](cluster-generator.md), which leaves no room for a crowd or a failover on 32. Cheaper viewers count
@@ -34,7 +34,7 @@ only purpose that ever differed.
 | Full viewers | 100%; 100% | 0.69% | |
 | `ViewerAgent` with computed transfers and no scoring (9caafc8b) | 88%; 90% | 0.63% | |
 | The same, and departures fail running transfers | Not measured | 0.70% | |
-| **The same, and alarms fire early** (`RunAhead`) | 79%; 89% | **0.70%** | Chosen |
+| **The same, and alarms fire early** (`RunAhead`) | 79%; 89% | **0.70%** | Chosen, and later replaced by emulation |
 | `ViewerAgent` with instant transfers (d49e43f3, removed in 91cf216c) | 76%; 80% | 0.45% | Misses the 10% |
 | `TrackerClient` with a delegate of the lab's own | About 55% (estimate) | | Not built: it copies `ListRequester`, `LeaseTable` and path logic, which hints and relays change |
 | Flat arrays | About 35% (estimate) | | Not built: it copies all link logic too |
@@ -87,9 +87,28 @@ The mix is within 10%. **The trackers' CPU is not shown to be:** its median is 1
 It took 20 cores for a million viewers, against 8 with the [options for large runs](../docs/lab-cluster.md#large-runs), so I suspect ZGC and its 20 threads. The server share
 is a point too low, for an unknown reason. `zone-faults` itself has not been compared on real trackers.
 
+## Emulated transfers
+With hints, a viewer has 2.5 pieces for each exchange, and the fetcher and its timers took half of the thread. `TransferEmulator` stops the fetcher
+while proven leases cover a full buffer, and adds the pieces at the next poll. It covered 77% of the pieces of `steady` in a run of 4 minutes; most
+others fill a new buffer. The generator thread of 40,000 viewers fell from 0.294 to 0.243 cores (one run each, on a busy machine).
+
+**Repairs depend on the buffer's length.** With pieces added at least the default lead ahead, repairs were 11 to 29% too few. With the lease's own lead, less half a
+frame for a window, they are 6 to 8% too few in `sim`. That may also be why instant transfers lost repairs.
+
+`tools/benchmark-trackers 1 240 60 --protocol-viewer-share 0.95`, 32 vCPUs, one run each. **All are void**, and none had a violation in its report.
+
+| Code; heap; collector threads | Generator's cores; lag at p99 | Trackers' cores | Refused |
+|---|---|---|---|
+| 7277f414, without emulation, warm-up of 200 s; 44 GB; 4 | Stopped, 30 s behind; no report | | |
+| ac851e17; 44 GB; 4 | 18.9; 29 s, with full collections | 8.9 | 2.75% |
+| dafa9941; 62 GB; 8 | 16.9; 475 ms | 8.3 | 0.27% |
+
+In the last run, a collection ran about every 15 s, and the generator's threads took 12.5 cores. With the collector's 8 and the trackers', I suspect that
+the machine is saturated during each. Repairs were 6.6% of the full viewers' exchanges and 5.3% of the others', against 1.2% in small runs; the cause is unknown.
+
 ## What is left
-A larger saving needs a change of the agent, or a copy of it. If `ListRequester` depended on an interface in place of `PieceFetcher`, the lab could
-supply a fetcher without jobs, and keep all link logic. The instant transfers show that it would have to keep their timing.
+The generator allocates about 2 GB a second at 2M, and that, not the fetcher, now decides. Clients in flat arrays would remove it, but would be a second
+copy of the link logic.
 
 ## The simulator's heap
 Live bytes for each viewer of `homes`, from one histogram each at 40,000 viewers, without the map: 16.3 KB with compressed references, 19.7 KB without,
