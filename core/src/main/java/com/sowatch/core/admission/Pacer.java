@@ -50,6 +50,7 @@ final class Pacer {
   /** A higher demand over the capacity is more likely the error of a cold start's measurement. */
   private static final int MAX_ROUND_LOAD = 4;
 
+  private static final double MIN_LASTING_ROUND_COUNT = 0.1;
   private static final int LOAD_WINDOW_MS = 2_000;
   private static final int SATURATION_WINDOW_MS = 4_000;
   private static final int DEMAND_WINDOW_MS = 10_000;
@@ -116,7 +117,10 @@ final class Pacer {
       reservedRoundMs = 0;
     }
     // An idle resource has no queue, whatever a burst, as after a pause, has reserved.
-    boolean isIdle = !isSaturated && load.getPerSecond() < IDLE_LOAD * capacity;
+    // After a lasting saturation, a lull is only the gap before the first paced viewers return.
+    boolean wasSaturated =
+        saturatedRoundCount > MIN_LASTING_ROUND_COUNT && Double.isFinite(capacity);
+    boolean isIdle = !isSaturated && !wasSaturated && load.getPerSecond() < IDLE_LOAD * capacity;
     boolean hasRecovered = updateQueuedCapacity(capacity, elapsedMs) && !isSaturated;
     queueMs = isIdle || hasRecovered ? 0 : Math.clamp(queueMs, 0, BURST_MS + MAX_PACE_MS);
     int paceMs = (int) Math.max(0, queueMs - BURST_MS);

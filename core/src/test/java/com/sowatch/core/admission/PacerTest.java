@@ -233,6 +233,21 @@ class PacerTest {
     assertThat(admission.paceMs()).isBetween(8_000, 9_500);
   }
 
+  @Test
+  void lullAfterALastingSaturationKeepsThePace() {
+    addMembers(4 * MEMBER_CAPACITY);
+    capacity = Double.POSITIVE_INFINITY;
+    runSeconds(60, 0);
+    var sample = new TrafficSample();
+    for (long nowMs = 60_100; nowMs <= 80_000; nowMs += 100) {
+      boolean isSaturated = nowMs <= 75_000;
+      sample.exchangeCount = isSaturated ? 100 : 5;
+      admission = pacer.addSample(sample, 1_000, isSaturated, nowMs);
+    }
+
+    assertThat(admission.paceMs()).isGreaterThan(10_000);
+  }
+
   private void addMembers(int count) {
     for (int i = 0; i < count; i++) {
       dueCounts[i % (INTERVAL_MS / CYCLE_MS)]++;
