@@ -23,8 +23,9 @@ final class FailureReports {
   /** The latest peers to which no path has opened. */
   private final List<PendingFailure> failedPairs = new ArrayList<>(0);
 
-  /** The source of the latest relayed path that failed. */
+  // The latest relayed path that failed.
   private long failedRelayedSourceId = Long.MIN_VALUE;
+  private long failedRelayId = Long.MIN_VALUE;
 
   void addFailure(int shardId, long sourceId, FailureKind failure, long nowMs) {
     var pending = new PendingFailure(shardId, new SourceFailure(sourceId, failure), nowMs);
@@ -57,10 +58,11 @@ final class FailureReports {
    */
   void addCircuitFailure(int shardId, long sourceId, Relay relay, long nowMs) {
     addFailure(shardId, relay.relayId(), FailureKind.SUSPECTED, nowMs);
-    if (sourceId == failedRelayedSourceId) {
+    if (sourceId == failedRelayedSourceId && relay.relayId() != failedRelayId) {
       addFailure(shardId, sourceId, FailureKind.SUSPECTED, nowMs);
     }
     failedRelayedSourceId = sourceId;
+    failedRelayId = relay.relayId();
   }
 
   void removeAcknowledged(int shardId, List<SourceFailure> acknowledged) {

@@ -24,4 +24,14 @@ class FailureReportsTest {
         .extracting(SourceFailure::sourceId)
         .containsExactly(1L, 2L, 7L);
   }
+
+  @Test
+  void repeatedFailureOfOneRelayDoesNotReportTheSource() {
+    var reports = new FailureReports();
+
+    reports.addCircuitFailure(0, 7, new Relay(1, TICKET), 0);
+    reports.addCircuitFailure(0, 7, new Relay(1, TICKET), 35_000);
+
+    assertThat(reports.getFailures(0)).extracting(SourceFailure::sourceId).containsOnly(1L);
+  }
 }
