@@ -2,6 +2,7 @@ package com.sowatch.client.storage;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -30,7 +31,8 @@ public final class OfferLog {
   public static final int LEAD_MS = 20_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(OfferLog.class);
-  private static final Pattern RECORD = Pattern.compile("([0-9a-f]*) ([0-9a-f-]+) ([0-9]{1,18})\n");
+  private static final Pattern RECORD =
+      Pattern.compile("([0-9a-f]*) ([0-9a-f-]+) ([0-9]{1,18}) (\\S+)\n");
   private static final int MAX_FILE_BYTES = 256;
 
   /** The identities are empty if unknown. {@code uptimeMs} is the time since the boot. */
@@ -46,14 +48,16 @@ public final class OfferLog {
     }
   }
 
+  private final Path stateDirectory;
   private final Path file;
   private final Machine machine;
   private final long offlineMs;
   private volatile long recordedUntilMs = Long.MIN_VALUE;
   private boolean isClosed;
 
-  /** Reads the previous process's record. Call while the state directory is locked. */
+  /** Reads the previous process's record. Call before any write to the state directory. */
   public OfferLog(Path stateDirectory, Machine machine) {
+    this.stateDirectory = stateDirectory;
     file = stateDirectory.resolve(FILE_NAME);
     this.machine = machine;
     offlineMs = Math.max(0, readOfflineMs());
@@ -76,14 +80,17 @@ public final class OfferLog {
     }
     long untilMs = machine.uptimeMs.getAsLong() + LEAD_MS;
     try {
-      try {
-        Files.writeString(
-            file,
-            machine.machineId + " " + machine.bootId + " " + untilMs + "\n",
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.TRUNCATE_EXISTING,
-            LinkOption.NOFOLLOW_LINKS);
+      try (Writer writer =
+          Files.newBufferedWriter(
+              file,
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.TRUNCATE_EXISTING,
+              LinkOption.NOFOLLOW_LINKS)) {
+        // Read after the file's creation, which changes the directory.
+        String version = readDirectoryVersion();
+        writer.write(
+            machine.machineId + " " + machine.bootId + " " + untilMs + " " + version + "\n");
       } catch (IOException e) {
         if (Files.isRegularFile(file)) {
           Files.delete(file);
@@ -114,6 +121,9 @@ public final class OfferLog {
       return 0;
     }
     try {
+      if (!record.group(4).equals(readDirectoryVersion())) {
+        return 0;
+      }
       // A restored copy has an old record, but a recent change time. This can only lengthen the
       // hold.
       long changedMs = ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis();
@@ -123,6 +133,16 @@ public final class OfferLog {
     } catch (IOException e) {
       return 0;
     }
+  }
+
+  /**
+   * Returns the directory's change time. It differs in a copy, and after any later start, also by a
+   * release that keeps no record.
+   */
+  private String readDirectoryVersion() throws IOException {
+    return machine.bootId.isEmpty()
+        ? "unknown"
+        : Files.getAttribute(stateDirectory, "unix:ctime").toString();
   }
 
   /** Returns an empty text if the file is missing or unreadable. */

@@ -55,7 +55,7 @@ public final class StateDirectory implements AutoCloseable {
 
   private final Path directory;
   private final LogThrottle warningThrottle = new LogThrottle();
-  private @Nullable OfferLog offerLog;
+  private final OfferLog offerLog;
   private @Nullable FileChannel lockFile;
   private @Nullable Object lockFileKey;
   private @Nullable Credential credential;
@@ -70,18 +70,23 @@ public final class StateDirectory implements AutoCloseable {
   private @Nullable IOException readFailure;
   private boolean isClosed;
 
-  private StateDirectory(Path directory) {
+  private StateDirectory(Path directory, OfferLog.Machine machine) {
     this.directory = directory;
+    offerLog = new OfferLog(directory, machine);
   }
 
   /** Opens a state directory, or makes one of a missing or empty directory. */
   public static StateDirectory open(Path path) throws IOException {
+    return open(path, OfferLog.Machine.readCurrent());
+  }
+
+  static StateDirectory open(Path path, OfferLog.Machine machine) throws IOException {
     Path directory = Files.createDirectories(path).toRealPath();
     if (!LOCKED_DIRECTORIES.add(directory)) {
       throw new InUseException(directory);
     }
     try {
-      var state = new StateDirectory(directory);
+      var state = new StateDirectory(directory, machine);
       state.checkFormat();
       state.loadFiles();
       return state;
@@ -95,10 +100,7 @@ public final class StateDirectory implements AutoCloseable {
     return directory.resolve("cache");
   }
 
-  public synchronized OfferLog getOfferLog() {
-    if (offerLog == null) {
-      offerLog = new OfferLog(directory, OfferLog.Machine.readCurrent());
-    }
+  public OfferLog getOfferLog() {
     return offerLog;
   }
 
@@ -146,9 +148,7 @@ public final class StateDirectory implements AutoCloseable {
     if (isClosed) {
       return;
     }
-    if (offerLog != null) {
-      offerLog.close();
-    }
+    offerLog.close();
     // A directory that the user has deleted stays deleted.
     if (Files.exists(directory)) {
       restoreFiles();

@@ -13,6 +13,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OfferLogTest {
   private static final long HOUR_MS = 3_600_000;
 
+  /** Exceeds a kernel tick, which is the resolution of file timestamps. */
+  private static final long TIMESTAMP_RESOLUTION_MS = 25;
+
   @TempDir Path directory;
   private long uptimeMs = 5 * HOUR_MS;
   private long wallClockShiftMs = 24 * HOUR_MS;
@@ -49,13 +52,56 @@ class OfferLogTest {
   @Test
   void provesNothingFromAMissingDamagedOrJustRestoredRecord() throws IOException {
     assertThat(openLog("a1", "b1").getOfflineMs()).isZero();
-    Files.writeString(directory.resolve(OfferLog.FILE_NAME), "a1 b1 12");
+    openLog("a1", "b1").extendRecord();
+    uptimeMs += HOUR_MS;
+    Path file = directory.resolve(OfferLog.FILE_NAME);
+    String record = Files.readString(file);
+    Files.writeString(file, record.strip());
     assertThat(openLog("a1", "b1").getOfflineMs()).isZero();
 
-    Files.writeString(directory.resolve(OfferLog.FILE_NAME), "a1 b1 12\n");
+    Files.writeString(file, record);
     assertThat(openLog("a1", "b1").getOfflineMs()).isPositive();
     wallClockShiftMs = 0;
     assertThat(openLog("a1", "b1").getOfflineMs()).isZero();
+  }
+
+  @Test
+  void provesNothingAfterAProcessThatKeptNoRecord() throws IOException, InterruptedException {
+    StateDirectory.open(directory).close();
+    openLog("a1", "b1").extendRecord();
+    Thread.sleep(TIMESTAMP_RESOLUTION_MS);
+
+    // A release without an offer log opens the directory in the same way.
+    StateDirectory.open(directory).close();
+    uptimeMs += HOUR_MS;
+
+    assertThat(openLog("a1", "b1").getOfflineMs()).isZero();
+  }
+
+  @Test
+  void provesNothingFromACopyWithAnOldChangeTime() throws IOException, InterruptedException {
+    openLog("a1", "b1").extendRecord();
+    Thread.sleep(TIMESTAMP_RESOLUTION_MS);
+
+    Path copy = Files.createDirectory(directory.resolve("copy"));
+    Files.copy(directory.resolve(OfferLog.FILE_NAME), copy.resolve(OfferLog.FILE_NAME));
+    uptimeMs += HOUR_MS;
+
+    assertThat(new OfferLog(copy, createMachine("a1", "b1")).getOfflineMs()).isZero();
+  }
+
+  @Test
+  void stateDirectoryReadsTheRecordBeforeItsOwnWrites() throws IOException {
+    OfferLog.Machine machine = createMachine("a1", "b1");
+    try (StateDirectory state = StateDirectory.open(directory, machine)) {
+      state.getOfferLog().extendRecord();
+    }
+
+    uptimeMs += OfferLog.LEAD_MS + 7_000;
+
+    try (StateDirectory state = StateDirectory.open(directory, machine)) {
+      assertThat(state.getOfferLog().getOfflineMs()).isEqualTo(7_000);
+    }
   }
 
   @Test
@@ -72,12 +118,11 @@ class OfferLogTest {
   }
 
   private OfferLog openLog(String machineId, String bootId) {
-    return new OfferLog(
-        directory,
-        new OfferLog.Machine(
-            machineId,
-            bootId,
-            () -> uptimeMs,
-            () -> System.currentTimeMillis() + wallClockShiftMs));
+    return new OfferLog(directory, createMachine(machineId, bootId));
+  }
+
+  private OfferLog.Machine createMachine(String machineId, String bootId) {
+    return new OfferLog.Machine(
+        machineId, bootId, () -> uptimeMs, () -> System.currentTimeMillis() + wallClockShiftMs);
   }
 }
