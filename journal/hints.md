@@ -32,8 +32,7 @@ remembered a shortage for 10 s, which together cost 0.25. I added these to my co
 ## Faults
 | Fault, in `sim` | Worst 5 s send rate; with polling | Notes |
 |---|---|---|
-| `packet-limit`, 30,000 viewers, cuts of 10, 20 and 60 s | 0.255; 0.32 | Gate met, before `IntervalSpreader`. The server share rises by 0.6, 1.3 and 1.2 points, against 0.1 to 0.3 |
-| The cut of 20 s, with `IntervalSpreader` | 0.308; 0.32 | Gate met; 0.9 points |
+| `packet-limit`, 30,000 viewers, cuts of 10, 20 and 60 s | 0.287 to 0.291; 0.32 | Gate met. The server share rises by 0.2, 0.8 and 0.9 points, against 0.1 to 0.3. Hints peak at 0.015 |
 | A zone with 4 of 12 shards is lost | **0.202 to 0.205**; 0.264 | Servers send 0.009 of it here, and half of that at full size. `zone-faults` itself was not run |
 
 - **Waves.** After an outage, the send rate kept a wave of 50% with a period of 20 s, and a cut of 10 s at 1.2 times the load paced 4,046 replies.
@@ -41,7 +40,7 @@ remembered a shortage for 10 s, which together cost 0.25. I added these to my co
 - **Return times.** At three times the capacity, 8.5% of the needs were unanswered with two return times, and 0.2 to 0.5% with six.
   A paced client's timeout of 600 ms took late replies under a CPU limit from 4.9% to 0. [A packet limit](bugs/limit-probe.md) still makes some late.
 - **Schedules.** `fault-base` had no failure in 650 new seeds (from 700001 and 730001), or in 100 with 70% of protocol viewers. `fault-loaded` had no
-  violation in 100 (from 710001), but seed 710082 stayed overloaded after a crowd. I did not run that seed with polling.
+  violation in 100 (from 710001), but seed 710082 stayed overloaded after a crowd. After later changes to pacing, it and 80 more (from 740001) passed.
 
 ## What the tests found
 - A failure report that waited 20 s for a heartbeat was downgraded to a suspicion. A report now hastens the heartbeat.
