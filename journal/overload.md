@@ -4,7 +4,7 @@
 [Pacing](pacing.md) held in `sim`, but real trackers under a CPU quota fell to 4% of their goodput at 1.5 times their capacity ([load-3](bugs/load-3.md)). Three classes also chose refusals of their own.
 
 ## Method
-Three real trackers with three shards, and the generator on two other cores, on a busy machine. One run each, so small differences mean nothing.
+Three real trackers with three shards, and the generator on two other cores, on a busy machine. One run each unless stated, so small differences mean nothing.
 
 | Setting | What it is |
 |---|---|
@@ -33,12 +33,15 @@ Replies also have `SO_PRIORITY` 2, so a queue with priority bands sends replicat
 ## Results
 | Whole cores | Goodput over capacity | Needs with neither an answer nor a time to return | Leader changes | Server expiries |
 |---|---|---|---|---|
-| 1.5 times | 95% | 0.10% | 1, five seconds after the end | 0 |
-| 3 times | 88% | 0.93% | 0 | 0 |
+| 1.5 times, two runs | 95%, 95% | 0.10%, 0.13% | 1, five seconds after the end; 0 | 0 |
+| 3 times, three runs | 88%, 88%, 87% | 0.93%, **1.48%**, **1.03%** | 0 | 0 |
 | 10 times | 102%, since the capacity is estimated | 5.4% | 0 | 0 |
 
 No reply had a pace 10 s after the end, but viewers keep the pace that they were given, for up to a minute. The one move probably went to the tracker whose window had cleared first, so a tracker now keeps its
 overload's cost for 10 s more.
+
+At three times, the limit of 1% is therefore **missed** in two runs of three. Most of those needs fall in the first 25 s, before every viewer has its pace ([K26](bugs/K26.md)). In the second run a pace also ended early, probably because
+the lull before the first paced viewers return counted as idleness. The third run has the fix for that.
 
 Under the quota, three runs kept 22%, 18% and 21% of the former goodput, where the test requires 25%. Beside busy loops, 16 acknowledgements a second remained of the required 55. [load-3](bugs/load-3.md) stays open for those two.
 

@@ -15,4 +15,6 @@ The documented guarantee is an answer or a time to return, which holds. Every su
 Hints do not close that gap. With intervals of 10 s, telling every member at a third of an exchange's cost takes the whole capacity for 10 s, in which they all send anyway.
 At ten times the capacity, both times to return can pass before a viewer is reached, and 5% of the needs on real trackers had neither.
 
+On real trackers at three times their CPU capacity, 0.9 to 1.5% of the needs had neither, so `load/overload_on_whole_cores_keeps_goodput:3` misses its limit of 1% in most runs.
+
 **Tests.** `OverloadTest.membersAtThreeTimesCapacityAreAnsweredFromTheStart` and `membersAtElevenTimesTheCpuAreAnsweredOrDelayedExplicitly`, expected failures.
