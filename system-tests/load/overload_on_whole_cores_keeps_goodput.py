@@ -2,7 +2,7 @@
 
 Three shards serve 20,000 viewers. No generator here can offer ten times what a core serves, so an
 agent makes each request cost more CPU time for 60 s, until each tracker's load is the variant's
-multiple of its capacity. Goodput must exceed 80% of the capacity (50% at ten times), and up to
+multiple of its capacity, or 1.5. Goodput must exceed 80% of that (50% at ten times), and up to
 three times 99% of the needs must have an answer or a time to return. No leader may change, and
 10 s after the end no reply may carry a pace. --control uses half of the capacity.
 """
@@ -41,7 +41,7 @@ def count_elections(trackers):
 
 
 def check_overload():
-    factor = 0.5 if IS_CONTROL else float(VARIANT)
+    factor = 0.5 if IS_CONTROL else float(VARIANT or 1.5)
     build_agent()
     cluster, cores = create_pinned_cluster("1g")
     trackers = list(cluster.trackers.values())
@@ -91,4 +91,4 @@ def check_overload():
     )
 
 
-run_test(check_overload, seconds=200, cores=5, variants=("1.5", "3", "10"))
+run_test(check_overload, seconds=200, cores=5, variants=("3", "10"))
