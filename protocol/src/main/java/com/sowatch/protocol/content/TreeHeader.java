@@ -29,6 +29,9 @@ public record TreeHeader(
     List<Track> tracks,
     String entryPath,
     List<Page> pages) {
+  /** The manifest's digest follows the magic number and the version. */
+  public static final int MANIFEST_DIGEST_OFFSET = 8;
+
   /** Shorter paths come first, so that segments with unpadded numbers are consecutive too. */
   static final Comparator<String> PATH_ORDER =
       Comparator.comparing(

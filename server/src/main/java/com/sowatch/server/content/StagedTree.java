@@ -8,6 +8,7 @@ import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.protocol.content.TreeHeader;
 import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.protocol.content.TreeWriter;
 import com.sowatch.source.storage.FileIo;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -53,11 +55,14 @@ final class StagedTree implements AutoCloseable {
     return directory.resolve("." + manifestDigest + ".tree");
   }
 
-  /** Returns whether {@code path} exists and ends with the checksum of its tree. */
-  static boolean isIntact(Path path) throws IOException {
+  /** Returns whether {@code path} has a tree of {@code manifestDigest}, and then its checksum. */
+  static boolean isIntact(Path path, String manifestDigest) throws IOException {
     long treeBytes = Files.isRegularFile(path) ? Files.size(path) - CHECKSUM_BYTES : 0;
     ByteSource bytes = MoreFiles.asByteSource(path);
     return treeBytes > 0
+        && Arrays.equals(
+            HexFormat.of().parseHex(manifestDigest),
+            bytes.slice(TreeHeader.MANIFEST_DIGEST_OFFSET, Manifest.HASH_BYTES).read())
         && Arrays.equals(
             computeChecksum(bytes.slice(0, treeBytes)),
             bytes.slice(treeBytes, CHECKSUM_BYTES).read());

@@ -88,7 +88,7 @@ public final class TreeStore {
     pendingFiles.forEach((digest, file) -> {
       Path path = StagedTree.resolvePath(directory, digest);
       try {
-        if (!StagedTree.isIntact(path)) {
+        if (!StagedTree.isIntact(path, digest)) {
           buildTree(directory, file, digest, BUILD_PREFIX);
           LOGGER.info("Built the block hashes of {}", file.path());
         }

@@ -66,6 +66,22 @@ class TreeStoreTest {
   }
 
   @Test
+  void treeOfAnotherTitleIsRebuiltAfterARequest() throws IOException {
+    Path input = Files.write(directory.resolve("other"), new byte[(int) TITLE.byteCount()]);
+    var source = TitleSource.readPath(input, TITLE.pieceBytes());
+    try (StagedTitle other = StagedTitle.stageTitle(source, directory, "")) {
+      other.commitUnsynced(TITLE.id() + 1);
+      Path otherPath = StagedTree.resolvePath(directory, other.getManifest().getDigest());
+      Files.write(treePath, Files.readAllBytes(otherPath));
+    }
+
+    content.findTree(TITLE.id());
+    content.repairTrees();
+
+    assertThat(treePath).hasBinaryContent(treeBytes);
+  }
+
+  @Test
   void titleFileGivesThePublishersRoot() throws IOException {
     assertThat(TreeStore.buildTree(directory, entry, "")).isEqualTo(root);
   }
