@@ -51,7 +51,7 @@ interface DownloadEnvironment extends ViewerEnvironment {
 
   @Override
   default @Nullable CorruptBlock findCorruptBlock(Transfer rejected) {
-    return rejected.isBlockwise() ? PieceTransfers.getFetch(rejected).corruptBlock : null;
+    return PieceTransfers.getFetch(rejected).corruptBlock;
   }
 
   @Override

@@ -6,8 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.PathKind;
+import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.SourceFailure;
+import com.sowatch.protocol.SourceList;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Track;
 import com.sowatch.protocol.auth.Credential;
@@ -16,10 +26,13 @@ import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.protocol.content.TreeWriter;
+import com.sowatch.protocol.wire.TrackerCodec;
 import com.sowatch.source.http.ByteRange;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.DatagramPacket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -29,8 +42,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +66,8 @@ class ViewerBlockTest extends ViewerFixture {
     CORRUPT_TREE,
     TRUNCATED_RECORDS,
     SILENT_RECORDS,
+    /** It sends records and pieces only once {@code recordRelease} has completed. */
+    LATE_RECORDS,
     /** It sends the first four blocks of a request. */
     STALLED_PIECES,
     /** The third block of each piece. */
@@ -58,6 +76,9 @@ class ViewerBlockTest extends ViewerFixture {
 
   private final ByteBuffer tree = ByteBuffer.allocate(100_000);
   private final AtomicLong sentPieceBytes = new AtomicLong();
+  private final CompletableFuture<Boolean> recordRelease = new CompletableFuture<>();
+  private final AtomicInteger wholeRequestCount = new AtomicInteger();
+  private volatile long corruptPeerId;
   private TreeRoot root;
   private volatile Fault fault = Fault.NONE;
 
@@ -159,6 +180,24 @@ class ViewerBlockTest extends ViewerFixture {
         .matches(transfer -> transfer.sourceId() == 1 && transfer.byteCount() == 8 * BLOCK_BYTES);
   }
 
+  @Test
+  void hashesThatArriveDuringAResumedWholePieceBlameOnlyTheCorruptPeer() throws IOException {
+    fault = Fault.LATE_RECORDS;
+    resources.<AutoCloseable>push(() -> recordRelease.complete(true));
+    List<SourceFailure> failures = startTracker(List.of(startPeer(11), startPeer(12)));
+    Viewer viewer = resources.push(createBuilder().setStartFromServer(false).start());
+
+    assertThat(readFile(viewer.openTitle("title").getFiles(), "9.ts")).isEqualTo(getSegment(9));
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() ->
+            assertThat(failures)
+                .filteredOn(failure -> failure.kind() == FailureKind.CORRUPT)
+                .isNotEmpty()
+                .allMatch(failure -> failure.sourceId() == corruptPeerId));
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"NO_TREE", "CORRUPT_TREE", "TRUNCATED_RECORDS", "SILENT_RECORDS"})
   void titlePlaysByWholePiecesWithoutAUsableTree(Fault treeFault) throws IOException {
@@ -202,28 +241,102 @@ class ViewerBlockTest extends ViewerFixture {
     return Arrays.copyOfRange(content, segment * SEGMENT_BYTES, (segment + 1) * SEGMENT_BYTES);
   }
 
+  /** Lists {@code assignments} for each demand. Returns the failures that the viewer reports. */
+  private List<SourceFailure> startTracker(List<Assignment> assignments) {
+    List<SourceFailure> failures = new CopyOnWriteArrayList<>();
+    var codec = new TrackerCodec(keyRing);
+    var unused =
+        createExecutor()
+            .submit(() -> {
+              while (true) {
+                var packet = new DatagramPacket(new byte[1_400], 1_400);
+                silentTracker.receive(packet);
+                var request =
+                    codec.openExchange(ByteBuffer.wrap(packet.getData(), 0, packet.getLength()), 0);
+                failures.addAll(request.getExchange().usage().failures());
+                Reply reply = createReply(request.getExchange(), assignments);
+                ByteBuffer sealed =
+                    codec.sealReply(peerId, request.getCredential().sessionKey(), reply);
+                silentTracker.send(
+                    new DatagramPacket(
+                        sealed.array(), sealed.remaining(), packet.getSocketAddress()));
+              }
+            });
+    return failures;
+  }
+
+  private static Reply createReply(Exchange exchange, List<Assignment> assignments) {
+    return new Reply(
+        exchange.shardId(),
+        exchange.incarnation(),
+        exchange.sequence(),
+        new Acknowledgement(new Stamp(1, 0, 0), false, 4_000, 0, 0, 1, List.of(), List.of(), 0),
+        exchange.purpose().isListRequest() ? new SourceList(1, TITLE.id(), 0, assignments) : null,
+        null,
+        null);
+  }
+
+  private Assignment startPeer(long id) throws IOException {
+    Endpoint endpoint = startHttpServer(call -> sendPeerPiece(call, id));
+    var ticket = new Ticket(id, peerId, TITLE.id(), 0, Long.MAX_VALUE, 0, 0);
+    return new Assignment(
+        id, false, endpoint, 2, ticket, PathKind.TCP, null, MockServers.FINGERPRINT);
+  }
+
+  /**
+   * The first request for a whole piece gets a corrupt half. The next one releases the records, and
+   * stalls. All others are served.
+   */
+  private void sendPeerPiece(HttpExchange call, long id) throws IOException {
+    byte[] bytes = getPiece(call.getRequestURI().getPath().endsWith("0") ? 0 : 1);
+    ByteRange range =
+        ByteRange.parseHeader(call.getRequestHeaders().getFirst("Range"), bytes.length);
+    int requestNumber =
+        range.offset() == 0 || wholeRequestCount.get() > 0
+            ? wholeRequestCount.incrementAndGet()
+            : 0;
+    call.sendResponseHeaders(range.status(), range.length());
+    if (requestNumber == 1) {
+      corruptPeerId = id;
+      bytes[0] ^= 1;
+    }
+    int length = (int) range.length() / (requestNumber == 1 || requestNumber == 2 ? 2 : 1);
+    call.getResponseBody().write(bytes, (int) range.offset(), length);
+    call.getResponseBody().flush();
+    switch (requestNumber) {
+      case 1 -> throw new IOException("this makes the mock peer close the connection");
+      case 2 -> recordRelease.complete(true);
+      default -> call.close();
+    }
+  }
+
+  private ExecutorService createExecutor() {
+    ExecutorService executor = Executors.newCachedThreadPool();
+    resources.<AutoCloseable>push(executor::shutdownNow);
+    return executor;
+  }
+
   private void startBlockServer(boolean isFaulty) throws IOException {
+    Endpoint endpoint = startHttpServer(call -> sendResource(call, isFaulty ? fault : Fault.NONE));
+    servers.add(new ServerAddress(servers.size(), endpoint, MockServers.FINGERPRINT));
+  }
+
+  private Endpoint startHttpServer(HttpHandler handler) throws IOException {
     HttpServer server = MockServers.createServer();
     resources.<AutoCloseable>push(() -> server.stop(0));
     // Each of the viewer's spare connections blocks a thread until its first request.
-    ExecutorService executor = Executors.newCachedThreadPool();
-    resources.<AutoCloseable>push(executor::shutdownNow);
-    server.setExecutor(executor);
-    server.createContext(
-        "/v1/titles/5/", call -> sendResource(call, isFaulty ? fault : Fault.NONE));
+    server.setExecutor(createExecutor());
+    server.createContext("/v1/titles/5/", handler);
     server.start();
-    servers.add(
-        new ServerAddress(
-            servers.size(),
-            Endpoint.fromSocketAddress(server.getAddress()),
-            MockServers.FINGERPRINT));
+    return Endpoint.fromSocketAddress(server.getAddress());
   }
 
   private void sendResource(HttpExchange call, Fault currentFault) throws IOException {
     String name = call.getRequestURI().getPath().substring("/v1/titles/5/".length());
     boolean isTree = name.equals("tree");
-    if (currentFault == (isTree ? Fault.NO_TREE : Fault.NO_MANIFEST)
-        && !name.startsWith("pieces")) {
+    if (name.startsWith("pieces")
+        ? currentFault == Fault.LATE_RECORDS && !recordRelease.isDone()
+        : currentFault == (isTree ? Fault.NO_TREE : Fault.NO_MANIFEST)) {
       call.sendResponseHeaders(404, -1);
       call.close();
       return;
@@ -238,6 +351,9 @@ class ViewerBlockTest extends ViewerFixture {
     boolean isRecord = isTree && range.offset() > PLAYLIST.length;
     if (isRecord && currentFault == Fault.SILENT_RECORDS) {
       return;
+    }
+    if (isRecord && currentFault == Fault.LATE_RECORDS) {
+      recordRelease.join();
     }
     if (currentFault == (isTree ? Fault.CORRUPT_TREE : Fault.CORRUPT_BLOCK)) {
       bytes[isTree ? (int) range.offset() + 20 : 2 * BLOCK_BYTES + 1] ^= 1;
