@@ -24,6 +24,7 @@ import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.server.account.AccountService;
 import com.sowatch.source.http.ByteRange;
 import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -214,6 +215,21 @@ class OriginTitleTest {
   }
 
   @Test
+  @ExpectedFailure("origins-5")
+  void fileThatItsOnlyQuerySelectsIsNotPublishedAsAnother() throws Exception {
+    files.put("a.ts", new byte[100]);
+    files.put("a.ts?language=de", new byte[200]);
+    putPlaylist("film.m3u8", "a.ts?language=de");
+
+    var result = single.runner.tryCommand("publish", originUrl + "film.m3u8", "--name=film");
+
+    if (!result.errors().contains("'a.ts'")) {
+      startAccountService("");
+      assertThat(readFile(openFilm(UnaryOperator.identity()), "a.ts")).hasSize(200);
+    }
+  }
+
+  @Test
   void playlistThatIsRedirectedWithoutItsFilesIsRefused() {
     files.put("latest/a.ts", new byte[100]);
     files.put("v2/a.ts", new byte[200]);
@@ -375,11 +391,12 @@ class OriginTitleTest {
     }
     String query =
         Objects.requireNonNullElse(URI.create(call.getRequestTarget()).getRawQuery(), "");
-    byte[] bytes = files.get(call.getPathParameter("path"));
+    String path = call.getPathParameter("path");
+    byte[] bytes = files.getOrDefault(path + "?" + query, files.get(path));
     if (bytes == null || !query.contains(requiredQuery)) {
       throw new HttpError(bytes == null ? 404 : 403, call.getRequestTarget());
     }
-    queriesByPath.put(call.getPathParameter("path"), query);
+    queriesByPath.put(path, query);
     ByteRange range = ByteRange.parseHeader(call.findRequestHeader("Range"), bytes.length);
     range.writeHeaders(call::setResponseHeader);
     call.sendHeaders(range.status(), range.length());
