@@ -133,6 +133,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A review of the checks that changed with explicit founding](replaced-checks-review.md)
 - [Testing diverged histories](testing-diverged-histories.md)
 - [Testing founding, rollbacks and the upgrade](testing-founding-and-upgrade.md)
+- [Testing origins](testing-origins.md)
 
 ## Bugs
 
@@ -153,6 +154,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K30: close followers take their pieces from servers](bugs/K30.md)
 - [load-3: real CPU saturation takes goodput to 0 (K18)](bugs/load-3.md)
 - [local-subnets: viewers behind one public address connect locally only by multicast](bugs/local-subnets.md)
+- [origins-5: a file that its only query selects is published as another file](bugs/origins-5.md)
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
@@ -451,6 +453,10 @@ One file for each design decision: the problem, every option with its numbers, a
 - [ops-1: `policy traversal` and `policy copy-budget` refused `--undo`](bugs/ops-1.md)
 - [ops-2: a running server never found trackers that were restored at other admin URLs](bugs/ops-2.md)
 - [other-cluster-leftovers: leftover trackers stop a new cluster that has another `cluster_id`](bugs/other-cluster-leftovers.md)
+- [origins-1: segments that differ only in their queries were published as one file](bugs/origins-1.md)
+- [origins-2: a redirected playlist was published with the files beside its old URL](bugs/origins-2.md)
+- [origins-3: `status` kept failing after a changed origin's title was replaced](bugs/origins-3.md)
+- [origins-4: a playlist without its extension was published as a video file](bugs/origins-4.md)
 - [outage-1: a stale account service kept viewers from a current one](bugs/outage-1.md)
 - [outage-2: a stale account service refused a title whose withdrawal was undone](bugs/outage-2.md)
 - [outage-3: a dead pooled connection blocked descriptors for 20 s](bugs/outage-3.md)
