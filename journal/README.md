@@ -133,6 +133,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A review of the checks that changed with explicit founding](replaced-checks-review.md)
 - [Testing diverged histories](testing-diverged-histories.md)
 - [Testing founding, rollbacks and the upgrade](testing-founding-and-upgrade.md)
+- [Testing relays and the restart hold](testing-relays.md)
 - [Testing origins](testing-origins.md)
 
 ## Bugs
@@ -165,6 +166,8 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Fixed
 
+- [relays-1: one broken relay made a viewer drop a healthy source](bugs/relays-1.md)
+- [relays-2: a stale `offered-until` skipped the restart hold](bugs/relays-2.md)
 - [repeated-growth: the shards' shares exceed the heap after `shard grow`](bugs/repeated-growth.md)
 - [waiting-control: `status` reports ready while an emptied control group waits](bugs/waiting-control.md)
 - [late-reply: a leader's late reply sent the next heartbeats to its successor](bugs/late-reply.md)
