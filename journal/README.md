@@ -133,6 +133,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A review of the checks that changed with explicit founding](replaced-checks-review.md)
 - [Testing diverged histories](testing-diverged-histories.md)
 - [Testing founding, rollbacks and the upgrade](testing-founding-and-upgrade.md)
+- [Testing verified blocks](testing-blocks.md)
 - [Testing relays and the restart hold](testing-relays.md)
 - [Testing origins](testing-origins.md)
 
@@ -215,6 +216,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [audit-1: a withdrawal that only stale trackers report does not stop cached playback](bugs/audit-1.md)
 - [batch-conflict: one conflict leaves a batch's later titles without files](bugs/batch-conflict.md)
 - [bitrate-peak: a fast first piece kept a viewer on one slot through a bitrate peak](bugs/bitrate-peak.md)
+- [blocks-1: a server keeps serving another title's tree](bugs/blocks-1.md)
+- [blocks-2: late block hashes hide a corrupt peer](bugs/blocks-2.md)
 - [cache-1: a second viewing evicted each piece as soon as it was played](bugs/cache-1.md)
 - [cache-2: a lower limit evicted the whole cache](bugs/cache-2.md)
 - [cache-3: a small disk stops prefetching for two readers](bugs/cache-3.md)
