@@ -1,7 +1,7 @@
 # Testing verified blocks
 
 A model that wrote none of [the code](blocks.md) tried to get wrong bytes from titles on servers and peers. It got none, and made two small finds, which are fixed.
-The tests are in `system-tests/blocks`. They ran once or twice each, on two shared cores, so they say nothing about speed.
+The tests are in `system-tests/blocks`. They ran once or twice each, and pass with `--control`. On two shared cores they say nothing about speed.
 
 | Test | What it tried | Result |
 |---|---|---|
