@@ -51,18 +51,23 @@ class Bucket:
     key_id, secret = "viewer-key-id", "Zq8x0secret0of0the0bucket"
 
     def __init__(self) -> None:
-        require_condition(shutil.which("weed"), "SeaweedFS (weed) is not on PATH")
+        executable = shutil.which("weed")
+        require_condition(executable, "SeaweedFS (weed) is not on PATH")
         self.credentials_file = Path("s3.credentials").resolve()
         self.credentials_file.write_text(f"{self.key_id}:{self.secret}\n")
-        Path("s3.json").write_text(
+        Path("weed/data").mkdir(parents=True)
+        Path("weed/s3.json").write_text(
             '{"identities": [{"name": "owner", "actions": ["Admin", "Read", "Write"],'
             f' "credentials": [{{"accessKey": "{self.key_id}", "secretKey": "{self.secret}"}}]}}]}}'
         )
-        Path("weed").mkdir()
-        options = "-ip=127.0.30.9 -dir=weed -s3 -s3.config=s3.json -master.telemetry=false"
-        self.process = start_process(
-            "weed", ["weed", "server", *options.split(), "-master.volumeSizeLimitMB=100"]
+        # SeaweedFS names its Unix sockets /tmp/seaweedfs-*-PORT.sock, so concurrent tests would
+        # share one filer. It gets a private /tmp, which would hide an executable installed there.
+        shutil.copy(str(executable), "weed/weed")
+        script = (
+            "mount --bind weed /tmp && cd /tmp && exec ./weed server -ip=127.0.30.9 -dir=data -s3"
+            " -s3.config=s3.json -master.telemetry=false -master.volumeSizeLimitMB=100"
         )
+        self.process = start_process("weed", ["unshare", "--mount", "sh", "-c", script])
         wait_until(lambda: send_request(self.url)[0] == 403, "SeaweedFS", 90)
         self._send_signed("-X", "PUT", self.url)
 
