@@ -119,6 +119,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [An independent check of the failover protocol](failover-check.md)
 - [A review of lease windows, times to return and traversal](windows-and-traversal-review.md)
 - [Viewers per tracker core](tracker-speed.md)
+- [The redesigned tracker, measured as a whole](tracker-redesign.md)
 - [A shard's state in flat tables](flat-tables.md)
 - [Running on many machines](scale.md)
 - [The baseline commit](baseline.md)
@@ -145,7 +146,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K12: a restart beside a dead voter stops the group](bugs/K12.md)
 - [K13: a death after a fencing stops the group](bugs/K13.md)
 - [K15: an overload outlasts the faults of some loaded schedules](bugs/K15.md)
-- [K18: overload control was not tried against real CPU saturation](bugs/K18.md)
 - [K22: an account service without trackers issues passes for a withdrawn title](bugs/K22.md)
 - [K24: a viewer can starve after more than 64 servers have answered 429](bugs/K24.md)
 - [K25: servers and titles are lost to viewers during a tracker outage](bugs/K25.md)
@@ -160,13 +160,14 @@ One file for each design decision: the problem, every option with its numbers, a
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
+
+### Fixed
+
+- [K18: overload control was not tried against real CPU saturation](bugs/K18.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
 - [watch-2: another shard assigns a failed pair again](bugs/watch-2.md)
 - [unmapped-peers: `disable-peers` for every ISP left peers on outside the map](bugs/unmapped-peers.md)
 - [revived-report: a restore brings back a report that the operator has discarded](bugs/revived-report.md)
-
-### Fixed
-
 - [relays-1: one broken relay made a viewer drop a healthy source](bugs/relays-1.md)
 - [relays-2: a stale `offered-until` skipped the restart hold](bugs/relays-2.md)
 - [repeated-growth: the shards' shares exceed the heap after `shard grow`](bugs/repeated-growth.md)
