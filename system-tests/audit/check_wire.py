@@ -106,6 +106,12 @@ def check_test_vectors(document):
             "reply": credential.seal_message(
                 "reply", {**reply, "schema_version": 0}, (2).to_bytes(NONCE_BYTES, "big")
             ).hex(),
+            "request_v1": credential.seal_exchange(
+                exchange, (1).to_bytes(NONCE_BYTES, "big")
+            ).hex(),
+            "reply_v1": credential.seal_message(
+                "reply", reply, (2).to_bytes(NONCE_BYTES, "big")
+            ).hex(),
             "ticket": format_ticket(
                 {"ticket": issue_ticket(credential.ticket_key, 77, 1002, 7, INCARNATION, 39000)}
             ),
