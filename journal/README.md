@@ -132,6 +132,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [One black-box suite](system-tests.md)
 - [An audit after explicit founding and the new fetch logic](audit-explicit-founding.md)
 - [A review of the checks that changed with explicit founding](replaced-checks-review.md)
+- [An audit of hints, relays and the shared log](audit-hints-and-relays.md)
 - [Testing diverged histories](testing-diverged-histories.md)
 - [Testing founding, rollbacks and the upgrade](testing-founding-and-upgrade.md)
 - [Testing verified blocks](testing-blocks.md)
