@@ -50,7 +50,7 @@ No list named a source or relay that had been silent for more than 14.9 s. On 9b
 | Promise | Covered | Not covered |
 |---|---|---|
 | Hash | SDK viewers beside corrupt peers and damaged caches; bans | Bytes through a relay or from an origin; damaged trees |
-| Slots | Both leases of a relayed path, in each cell, also when a later leader renews them (44 times); leaks | `relay_slot_count` as a limit; a real relay's uploads; clock drift |
+| Slots | Both leases of a relayed path, in each cell, also when a later leader renews them (43 times); leaks | `relay_slot_count` as a limit; a real relay's uploads; clock drift |
 | Maps | Versions by viewer, shard and push | A real viewer's restart; a restore |
 | Reports, silence | Power loss on all trackers; empty, old, full and damaged disks; silences of up to 300 s | A torn write; a failing `fsync`; a forked replica |
 | Live source | No empty or wrong list; explicit refusals; each piece within 14 s beside one intact server | Overload. The suite still has expected failures there (load-3, K26). The audit's clients count no tokens, and have two return times where a sparse link has six |
