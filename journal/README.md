@@ -160,6 +160,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [origins-5: a file that its only query selects is published as another file](bugs/origins-5.md)
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
+- [slow-pre-vote: no new leader while the surviving disks are slow](bugs/slow-pre-vote.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 
 ### Fixed

@@ -86,3 +86,34 @@ Of 199 tests, 188 passed, 8 failed as expected, and 3 did neither. It took 19 mi
 | `load/commit_latency_step_misroutes_heartbeats` | Unexpected pass: 0.49% unanswered, against 2.69% earlier | Nothing has fixed late-reply, so the test shows it only in some runs |
 
 Two small product commits followed this run: c83abf69 (`status` in the 2 s after a restart) and bd5bb85f (no change of behavior).
+
+## The run after the tracker's redesign
+
+A model that wrote none of the code ran the tests one by one on 4 to 18 cores of a machine whose load average was 40 to 115. Each test had its declared cores. No assertion, limit, timing, workload or seed changed.
+
+| Commit | First runs | Passed |
+|---|---|---|
+| e6f5d66d | All of `restore` (23) and `divergence` (31); `core` 9, `viewer` 7, `control` 5, `catalogue` 4, `field` 3, `swarm` 3 | 84 of 85 |
+| f3ef0b13 | `control` 9, `core` 8, `origins` 8, `catalogue` 5, `guards` 3, `maps` 3, `swarm` 3 | 37 of 39 |
+| 9bbc0362 | `field` 20, `maps` 20, `catalogue` 13, `viewer` 9, `cases` 8, `load` 7, `guards` 3, `swarm` 1 | 80 of 81 |
+
+Replication changed after e6f5d66d, so four tests ran again on 9bbc0362, and passed: `upgrade_loses_admin_writes`, `large_import_survives_failover`, `returning_replica_keeps_lost_log` and `full_disk_blocks_rebuild`.
+
+**Not run:** `audit`, `blocks`, `cases/packet-limit`, and in `load`: `generator_lag_gives_false_silence`, `cpu_overload_collapses_within_promised_range`, `cpu_saturation_collapses_goodput` and the three `overload_on_whole_cores_keeps_goodput`.
+
+| Failure | Runs | Verdict |
+|---|---|---|
+| `load/slow_disks_and_dead_tracker` | Failed 4 of 4 | A product bug: [slow-pre-vote](bugs/slow-pre-vote.md) |
+| `core/check_scripted_promises` | Failed 3 of 3: on f3ef0b13, then on 9bbc0362 with three and four cores | Unresolved; see below |
+| `core/status_reports_live_servers_down` | Setup failed, then passed on f3ef0b13 | Probably starvation. As `status` started beside five JVMs on one core, one tracker lost both its groups to elections, which took under a second |
+| `origins/survives_outages:s3` | Setup failed, then passed | A harness bug. Two concurrent SeaweedFS processes had the same Unix socket paths in `/tmp`, and the second could not create its bucket. Each now has a private `/tmp`, and the three bucket tests passed at the same time |
+
+**The burst of `check_scripted_promises`.** Of 150 heartbeats, 99 to 115 must pass; 54, 73 and 96 did, and the rest got no reply. A queue older than 50 ms is served newest first, and a shard ignores a sender's exchanges that a later one has superseded.
+Without the concurrent checks, five bursts passed 101 or 102 each. With the leader paused for 100 ms, one of three bursts gave the same symptom: 86 passed, the last heartbeat among them, and none was limited.
+So the limiter is right, and the cold trackers presumably queue for over 50 ms under the 1,500 joins of another check. The test passed at ec80c67f on a quieter machine. Whether cold trackers have become slower was not measured: run both commits on idle cores.
+It is not listed as an expected failure, which would hide its ten other checks.
+
+In its second run, a lease and a record also lasted 17 s longer than usual, because their shards moved 17 s after the start, and a new leader counts again. One tracker lost both its shards for 2 minutes.
+That fits the limit of [trace-6](bugs/trace-6.md), since the 1,500 joiners vanish without notice, but no log line gives the reason for a move.
+
+**A slow import.** The first `large_import_survives_failover` passed, but took 655 s while other processes shared its cores. Of nine imports, one was killed after 200 s, and six exited with "another write changed the divergence" while followers were reporting. The second run took 328 s and four imports, which all succeeded.

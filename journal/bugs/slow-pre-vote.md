@@ -1,0 +1,19 @@
+# slow-pre-vote: no new leader while the surviving disks are slow
+
+Status: open
+
+**Found** by a model running the system tests on 9bbc0362. In `load/slow_disks_and_dead_tracker`, each sync on two trackers takes 500 ms longer, and the third is killed.
+Its shard had no leader for the remaining 50 s, and 17% of the needs of the worst 10 s were unanswered. In the first run it got one as the delay ended and the third tracker started. The other shards kept their leaders, and the lab found no violation.
+
+**Not starvation.** It failed in 4 of 4 runs, with 10 to 17% unanswered. Each time one shard had no leader at the end, and once the control group too. It passed with `--control`.
+
+**A regression.** In one run, dc6fd203 elected leaders for both groups of the dead tracker within about 11 s. It failed the test for other reasons, with 53% goodput and 1.35% unanswered.
+
+**Evidence.** In the three runs in which I polled them, the survivors' `vote` files did not change during the outage, so no pre-vote succeeded. `ElectionBackoff`, the fix of [slow-elections](slow-elections.md), acts only after a real vote.
+
+**Likely cause**, from reading, and not confirmed. JRaft's pre-vote reads the last log id through the log's event queue, on the candidate and on the voter. Since [group commit](../group-commit.md), `LogWriter` serves the queues of all groups on one thread,
+so those reads wait for the other groups' syncs, which is longer than the election timeout of 500 ms. The test was written before group commit, and [its passing figures](../leader-attribution.md#slow-commits) probably predate it too.
+
+**To try.** Answer that read without the log thread when the group has no unwritten entries, or extend the pre-vote's timeout as the vote's is.
+
+**Test.** `load/slow_disks_and_dead_tracker`, an expected failure.
