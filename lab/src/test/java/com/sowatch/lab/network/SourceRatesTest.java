@@ -47,7 +47,7 @@ final class SourceRatesTest implements HostRuntime {
     List<ViewerHost> viewers =
         groups.stream()
             .flatMap(group -> group.viewers.stream())
-            .filter(viewer -> viewer.session.endMs() > nowMs + 5_000)
+            .filter(viewer -> viewer.session.endMs() > nowMs + Timing.LEASE_MS + 1_000)
             .toList();
 
     assertThat(viewers).anyMatch(viewer -> viewer.profile.behaviour() == Behaviour.CORRUPT);

@@ -294,19 +294,26 @@ class DataPlaneTest {
   @Test
   void overloadRefusesJoinsExplicitlyAndAdmitsHeartbeats() throws Exception {
     startCluster(10);
-    TestClient viewer = startClient(1);
+    // One join each, because a viewer that is watching already is not refused.
+    List<TestClient> viewers = new ArrayList<>();
+    for (int viewerId = 1; viewerId <= 50; viewerId++) {
+      viewers.add(startClient(viewerId));
+    }
+    TestClient viewer = viewers.getFirst();
     Node leader = cluster.waitForLeader();
 
-    for (int i = 0; i < 50; i++) {
-      viewer.send(leader.getEndpoint(), viewer.createExchange(Purpose.JOIN, null));
+    for (TestClient client : viewers) {
+      client.send(leader.getEndpoint(), client.createExchange(Purpose.JOIN, null));
     }
     Reply heartbeatReply =
         viewer.callTracker(leader.getEndpoint(), viewer.createExchange(Purpose.HEARTBEAT, null));
 
     assertThat(heartbeatReply.acknowledgement()).isNotNull();
-    waitUntil("a reply to every join", () -> viewer.getUnreadReplies().size() == 50);
+    waitUntil(
+        "a reply to every join",
+        () -> viewers.stream().allMatch(client -> client.getUnreadReplies().size() == 1));
     DataPlaneMetrics metrics = leader.dataPlane().getMetrics();
-    assertThat(viewer.getUnreadReplies())
+    assertThat(viewers.stream().flatMap(client -> client.getUnreadReplies().stream()))
         .filteredOn(reply -> reply.refusal().reason() == RefusalReason.OVERLOADED)
         .hasSize((int) metrics.getRefusalCount(RefusalReason.OVERLOADED))
         .hasSizeGreaterThan(25)
