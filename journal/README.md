@@ -143,6 +143,7 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Open
 
+- [unreported-withdrawal: after a restore, a lost withdrawal was once not reported](bugs/unreported-withdrawal.md)
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
 - [K12: a restart beside a dead voter stops the group](bugs/K12.md)
 - [K13: a death after a fencing stops the group](bugs/K13.md)
