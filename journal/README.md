@@ -122,6 +122,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The redesigned tracker, measured as a whole](tracker-redesign.md)
 - [A shard's state in flat tables](flat-tables.md)
 - [Running on many machines](scale.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [The baseline commit](baseline.md)
 - [What release 0.1 measured](release-results.md)
 - [The duration of `.ci/run` on two cores](test-duration.md)
