@@ -1,13 +1,15 @@
-# unreported-withdrawal: after a restore, a lost withdrawal was once not reported
+# unreported-withdrawal: a withdrawal was confirmed without a follower that had just started
 
-Status: open
+Status: fixed
 
-**Seen once, cause unknown.** At 4199d873, on an otherwise idle machine, `DivergedCatalogueTest.viewersPlayAndWithdrawalsBindUntilAndAfterAnImport` failed in a run of all checks.
-It withdraws `film` with `--wait=60`, which printed no error, and restores an earlier backup. For 90 s the trackers then listed the two lost publications as diverged, but not `film`.
-The test had passed in the three earlier runs of all checks since 78cd7a9d, which made reported withdrawals bind.
+**Seen twice in runs of all checks.** `DivergedCatalogueTest` withdraws `film` with `--wait=60`, which printed no warning, and restores an earlier backup. The trackers then never listed `film` as diverged.
+In the second run, a stopped server and account service were not named for a withdrawal that they lacked.
 
-**Guesses, neither checked.**
-- `--wait` returned before any follower had the withdrawal, for example because the followers that had just started were not registered yet. The confirmation would then be wrong.
-- A follower had it, and dropped it or had its report settled when it read the restored catalogue. That would lose an acknowledged withdrawal.
+**Cause.** A tracker answered a follower's first poll at once, and stored the follower up to 200 ms later. In between, `withdraw-title` found nobody to wait for.
+So no follower had the withdrawal when the restore lost it, and a tracker that stopped in that time forgot the follower.
 
-**Test.** That test is unchanged and usually passes, so it cannot be an expected failure. The bug needs a reproduction first.
+**Fix.** A tracker stores a new follower before it reads the answer to its first poll. A withdrawal then either is in that answer, or finds the follower on every tracker.
+Adding only the unsaved polls to the list would have passed the test, but not with a follower that polls another tracker.
+Without a control leader, or after 3 s, the poll is answered anyway, and only that tracker names the follower until it is stored.
+
+**Test.** `DivergedCatalogueTest.followerIsNamedFromItsFirstAnsweredPoll` fails without the fix.

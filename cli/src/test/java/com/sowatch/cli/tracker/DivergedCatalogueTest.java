@@ -285,6 +285,18 @@ class DivergedCatalogueTest {
         .contains("no follower");
   }
 
+  @Test
+  void followerIsNamedFromItsFirstAnsweredPoll() throws Exception {
+    publishTitle("film", "film");
+    single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
+
+    // A single poll could be saved in time by chance.
+    for (int i = 0; i < 8; i++) {
+      single.client.pollCatalogue("account-" + i, null);
+      assertThat(listUnconfirmedIds()).contains("account-" + i);
+    }
+  }
+
   private List<String> listUnconfirmedIds() throws IOException {
     return single.client.getStatus().catalogue().unconfirmedFollowers().stream()
         .map(CatalogueStatus.UnconfirmedFollower::followerId)

@@ -37,6 +37,10 @@ public final class FollowerRegistry {
   /** A poll that confirms nothing new is stored at most this often. */
   private static final Duration REFRESH_INTERVAL = Duration.ofHours(1);
 
+  /** Below the 5 s that a follower waits for an answer. */
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration REGISTRATION_CHECK_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_WRITE_COUNT = 1_000;
   private static final int MAX_NAME_COUNT = 10;
 
@@ -60,9 +64,19 @@ public final class FollowerRegistry {
     divergence = new Divergence(store);
   }
 
-  /** Polls need no control group, so {@link #savePolls} stores them. */
-  void recordPoll(CataloguePoll poll) {
+  /**
+   * Queues {@code poll} for {@link #savePolls}. Call it before reading the answer: it waits until a
+   * new follower is stored, so that every tracker names it for a withdrawal that the answer lacks.
+   * Polls must work without a control group, so the wait is bounded.
+   */
+  void recordPoll(CataloguePoll poll) throws InterruptedException {
     unsavedPolls.put(poll.followerId(), poll);
+    long deadlineNs = System.nanoTime() + REGISTRATION_TIMEOUT.toNanos();
+    while (store.getValue(KEY_PREFIX + poll.followerId()) == null
+        && store.isFollowingLeader()
+        && System.nanoTime() - deadlineNs < 0) {
+      Thread.sleep(REGISTRATION_CHECK_INTERVAL);
+    }
   }
 
   /** Call from one thread. */
@@ -145,9 +159,10 @@ public final class FollowerRegistry {
     });
   }
 
-  /** Includes the servers that reach the shards and have never polled. */
+  /** Includes followers that are not stored yet, and servers that reach only the shards. */
   private SortedMap<String, Entry> readEntries() {
     SortedMap<String, Entry> entries = new TreeMap<>();
+    unsavedPolls.keySet().forEach(followerId -> entries.put(followerId, Entry.NONE));
     for (String key : store.getValues(ServerRegistry.KEY_PREFIX).keySet()) {
       entries.put(SERVER_PREFIX + key.substring(ServerRegistry.KEY_PREFIX.length()), Entry.NONE);
     }

@@ -143,11 +143,9 @@ public final class FollowerRoutes {
 
   private CatalogueUpdate answerPoll(HttpCall call) throws IOException, InterruptedException {
     CataloguePoll poll = call.readJson(CataloguePoll.class);
-    CatalogueUpdate update =
-        catalogue.readUpdate(
-            poll, createSigner(), clusterId, keyRing.get().deriveAccessKeys().issueSamplePass());
     registry.recordPoll(poll);
-    return update;
+    return catalogue.readUpdate(
+        poll, createSigner(), clusterId, keyRing.get().deriveAccessKeys().issueSamplePass());
   }
 
   private List<Integer> recordReport(HttpCall call) throws IOException, InterruptedException {
