@@ -144,7 +144,6 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Open
 
-- [unreported-withdrawal: after a restore, a lost withdrawal was once not reported](bugs/unreported-withdrawal.md)
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
 - [K12: a restart beside a dead voter stops the group](bugs/K12.md)
 - [K13: a death after a fencing stops the group](bugs/K13.md)
@@ -159,7 +158,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K30: close followers take their pieces from servers](bugs/K30.md)
 - [load-3: real CPU saturation takes goodput to 0 (K18)](bugs/load-3.md)
 - [local-subnets: viewers behind one public address connect locally only by multicast](bugs/local-subnets.md)
-- [origins-5: a file that its only query selects is published as another file](bugs/origins-5.md)
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
 - [slow-pre-vote: no new leader while the surviving disks are slow](bugs/slow-pre-vote.md)
@@ -167,6 +165,8 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Fixed
 
+- [unreported-withdrawal: a withdrawal was confirmed without a follower that had just started](bugs/unreported-withdrawal.md)
+- [origins-5: a file that its only query selects is published as another file](bugs/origins-5.md)
 - [K18: overload control was not tried against real CPU saturation](bugs/K18.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
 - [watch-2: another shard assigns a failed pair again](bugs/watch-2.md)

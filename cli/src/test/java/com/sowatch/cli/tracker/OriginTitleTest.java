@@ -24,7 +24,6 @@ import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.server.account.AccountService;
 import com.sowatch.source.http.ByteRange;
 import com.sowatch.source.runtime.CloseStack;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -215,7 +214,6 @@ class OriginTitleTest {
   }
 
   @Test
-  @ExpectedFailure("origins-5")
   void fileThatItsOnlyQuerySelectsIsNotPublishedAsAnother() throws Exception {
     files.put("a.ts", new byte[100]);
     files.put("a.ts?language=de", new byte[200]);
@@ -227,6 +225,33 @@ class OriginTitleTest {
       startAccountService("");
       assertThat(readFile(openFilm(UnaryOperator.identity()), "a.ts")).hasSize(200);
     }
+  }
+
+  @Test
+  void fileOfTheSameLengthThatItsQuerySelectsIsRefused() {
+    files.put("a.ts", new byte[3_000_000]);
+    files.put("a.ts?language=de", new byte[3_000_000]);
+    files.get("a.ts?language=de")[1_500_000] = 1;
+    putPlaylist("film.m3u8", "a.ts?language=de");
+
+    assertThat(single.runner.tryCommand("publish", originUrl + "film.m3u8").errors())
+        .contains("'a.ts' is not the same without the query")
+        .doesNotContain("language");
+  }
+
+  @Test
+  void playlistThatItsQuerySelectsIsPublishedAsAPlayerGetsIt() throws Exception {
+    files.put("en.ts", new byte[100]);
+    files.put("de.ts", new byte[200]);
+    putPlaylist("audio.m3u8", "en.ts");
+    putPlaylist("audio.m3u8?language=de", "de.ts");
+    String master = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\naudio.m3u8?language=de\n";
+    files.put("film.m3u8", master.getBytes(UTF_8));
+
+    single.runner.runCommand("publish", originUrl + "film.m3u8", "--name=film");
+
+    startAccountService("");
+    assertThat(readFile(openFilm(UnaryOperator.identity()), "de.ts")).hasSize(200);
   }
 
   @Test

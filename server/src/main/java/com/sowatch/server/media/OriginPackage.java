@@ -33,7 +33,6 @@ public final class OriginPackage implements PackageFiles {
   private final OriginReader reader;
   private final ExecutorService executor;
   private final Map<String, Future<Long>> byteCounts = new HashMap<>();
-  private final Map<String, String> queriesByPath = new HashMap<>();
 
   /** Those that were redirected to another directory, until one of their files is checked. */
   private final Set<String> redirectedPlaylistPaths = new HashSet<>();
@@ -63,7 +62,7 @@ public final class OriginPackage implements PackageFiles {
     }
   }
 
-  /** Reads the playlist at the reader's URL, and what it names. */
+  /** Reads the playlist at the reader's URL, and what it names. Fills the reader's queries. */
   public static FileIndex readIndex(OriginReader reader, int pieceBytes) throws IOException {
     ExecutorService executor =
         Executors.newFixedThreadPool(
@@ -85,10 +84,14 @@ public final class OriginPackage implements PackageFiles {
     String target = reference.strip().replaceFirst("(?s)#.*", "");
     String query = target.replaceFirst("^[^?]*\\??", "");
     boolean namesFile = !target.isEmpty() && !path.isEmpty() && !path.endsWith("/");
-    if (namesFile && !queriesByPath.computeIfAbsent(path, _ -> query).equals(query)) {
+    if (namesFile && !reader.queries().addQuery(path, query)) {
       throw new IOException(
           PackageDirectory.quoteText(path)
               + " is named with different queries; each file needs a path of its own");
+    }
+    if (reader.dropsVersion(path)) {
+      throw new IOException(
+          PackageDirectory.quoteText(path) + " is named with a versionId; expected its path alone");
     }
     return path;
   }

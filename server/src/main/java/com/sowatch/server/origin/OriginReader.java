@@ -19,13 +19,33 @@ import java.time.Instant;
  * Reads one title's files from the origin at {@code url}. Thread-safe.
  *
  * @param attemptCount of a read that finds the origin unavailable
+ * @param queries sent in addition to the URL's; only a publisher knows any
  */
-public record OriginReader(OriginClient client, URI url, OriginSigner signer, int attemptCount) {
+public record OriginReader(
+    OriginClient client, URI url, OriginSigner signer, int attemptCount, PlaylistQueries queries) {
   private static final Duration SIGNATURE_VALIDITY = Duration.ofHours(1);
   private static final int FIRST_RETRY_DELAY_MS = 250;
 
   /** {@code isFromOtherDirectory} if a redirect has left the file's directory. */
   public record WholeFile(ByteBuffer bytes, boolean isFromOtherDirectory) {}
+
+  public OriginReader(OriginClient client, URI url, OriginSigner signer, int attemptCount) {
+    this(client, url, signer, attemptCount, new PlaylistQueries());
+  }
+
+  public OriginReader withQueries(PlaylistQueries newQueries) {
+    return new OriginReader(client, url, signer, attemptCount, newQueries);
+  }
+
+  /** Returns whether {@link #queries} change the file's URL. */
+  public boolean addsQuery(String path) {
+    return !signer.signsEachFile(url) && !locateFile(path).equals(signFile(path));
+  }
+
+  /** Returns whether the file's query selects a version that an S3 signature does not cover. */
+  public boolean dropsVersion(String path) {
+    return signer.signsEachFile(url) && queries.hasParameter(path, "versionId");
+  }
 
   /**
    * By a range request, since a presigned URL does not allow HEAD. {@code path} is empty for a
@@ -98,7 +118,12 @@ public record OriginReader(OriginClient client, URI url, OriginSigner signer, in
     return Urls.formatOrigin(url);
   }
 
+  /** S3 refuses a parameter that the signature does not cover. */
   private URI locateFile(String path) {
+    return signer.signsEachFile(url) ? signFile(path) : queries.mergeQuery(path, signFile(path));
+  }
+
+  private URI signFile(String path) {
     return signer
         .prepareSigning(url, Instant.now().plus(SIGNATURE_VALIDITY))
         .apply(TitleOrigins.resolveFile(url, path));

@@ -8,6 +8,8 @@ import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.protocol.content.TreeWriter;
 import com.sowatch.server.origin.OriginReader;
+import com.sowatch.server.origin.PlaylistQueries;
+import com.sowatch.source.origin.OriginException;
 import com.sowatch.source.storage.FileIo;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -15,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
@@ -89,6 +92,47 @@ final class OriginHasher {
       FileIo.writeFully(tree, tree.size(), ByteBuffer.wrap(checksum));
       return new Result(manifest, root);
     }
+  }
+
+  /**
+   * Viewers do not send the playlists' queries, so this reads the files that have one again,
+   * without it. {@code reader} is the one that hashed the title.
+   */
+  static void checkWithoutQueries(OriginReader reader, Manifest manifest) throws IOException {
+    OriginReader viewer = reader.withQueries(new PlaylistQueries());
+    OriginFiles files = manifest.listOriginFiles();
+    var nextPiece = new AtomicInteger();
+    runConcurrently(() -> {
+      for (int piece; (piece = nextPiece.getAndIncrement()) < manifest.getPieceCount(); ) {
+        long offset = (long) piece * manifest.getPieceBytes();
+        List<String> paths =
+            files.selectRange(offset, offset + manifest.getPieceLength(piece)).files().stream()
+                .map(OriginFiles.Extent::path)
+                .filter(reader::addsQuery)
+                .toList();
+        try {
+          if (!paths.isEmpty()) {
+            var _ = viewer.readPiece(manifest, files, piece);
+          }
+        } catch (OriginException e) {
+          throw e.getFault() == OriginException.Fault.UNAVAILABLE
+              ? e
+              : describeQueryDependence(paths, e);
+        }
+      }
+      return true;
+    });
+  }
+
+  private static IOException describeQueryDependence(List<String> paths, OriginException cause) {
+    return new IOException(
+        ("'%s'%s is not the same without the query in its playlist, which viewers do not send"
+                + " (%s); give each file a path of its own, and put a token in the published URL")
+            .formatted(
+                paths.getFirst(),
+                paths.size() > 1 ? " or one of the next " + (paths.size() - 1) + " files" : "",
+                cause.getMessage()),
+        cause);
   }
 
   /** Ends at the first failure. */

@@ -125,6 +125,7 @@ public final class OriginPublisher implements AutoCloseable {
       if (existing != null && unchanged == null && replacedRetention == null) {
         throw request.describeConflict("other content");
       }
+      OriginHasher.checkWithoutQueries(readers.getFirst(), manifest);
       checkOrigins(manifest);
       storeMetadata(manifest, hashes.tree() == null ? null : treeFile);
       var registration =
