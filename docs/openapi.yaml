@@ -1196,7 +1196,7 @@ components:
       type: object
       properties:
         traversal: {type: string, enum: ['on', 'off', blind]}
-    Reachability: {type: string, enum: [unknown, open, independent_mapping, dependent_mapping, udp_blocked]}
+    Reachability: {type: string, enum: [unknown, open, independent_mapping, dependent_mapping, udp_blocked, webrtc, servers_only]}
     Policy:
       type: object
       properties:
@@ -1394,7 +1394,7 @@ components:
       type: object
       required: [reachability, mapping_cookie, is_rendezvous_requested]
       properties:
-        reachability: {type: string, enum: [UNKNOWN, OPEN, INDEPENDENT_MAPPING, DEPENDENT_MAPPING, UDP_BLOCKED]}
+        reachability: {type: string, enum: [UNKNOWN, OPEN, INDEPENDENT_MAPPING, DEPENDENT_MAPPING, UDP_BLOCKED, WEBRTC, SERVERS_ONLY]}
         mapping_cookie: {$ref: '#/components/schemas/Int64'}
         is_rendezvous_requested: {type: boolean}
         local_endpoint: {type: string}

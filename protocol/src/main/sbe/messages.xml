@@ -26,6 +26,10 @@
       <type name="length" primitiveType="uint16"/>
       <type name="varData" primitiveType="uint8" length="0"/>
     </composite>
+    <composite name="textEncoding">
+      <type name="length" primitiveType="uint8"/>
+      <type name="varData" primitiveType="uint8" length="0"/>
+    </composite>
     <composite name="Stamp">
       <type name="term" primitiveType="int64"/>
       <type name="timeMs" primitiveType="int64"/>
@@ -63,6 +67,8 @@
       <validValue name="INDEPENDENT_MAPPING">2</validValue>
       <validValue name="DEPENDENT_MAPPING">3</validValue>
       <validValue name="UDP_BLOCKED">4</validValue>
+      <validValue name="WEBRTC" sinceVersion="1">5</validValue>
+      <validValue name="SERVERS_ONLY" sinceVersion="1">6</validValue>
     </enum>
     <enum name="PathCode" encodingType="uint8">
       <validValue name="TCP">0</validValue>
@@ -325,5 +331,16 @@
     <field id="1" name="shardId" type="uint16"/>
     <field id="2" name="incarnation" type="int64"/>
     <field id="3" name="sequence" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="Signal" id="11" sinceVersion="1">
+    <field id="1" name="leaseId" type="int64"/>
+    <field id="2" name="viewerId" type="int64"/>
+    <field id="3" name="endpoint" type="Endpoint"/>
+    <!-- The port is 0 if absent. -->
+    <field id="4" name="localCandidate" type="Endpoint"/>
+    <field id="5" name="fingerprint" type="Fingerprint"/>
+    <data id="6" name="usernameFragment" type="textEncoding"/>
+    <data id="7" name="password" type="textEncoding"/>
   </sbe:message>
 </sbe:messageSchema>

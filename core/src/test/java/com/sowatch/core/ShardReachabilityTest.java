@@ -48,7 +48,17 @@ class ShardReachabilityTest {
     "UDP_BLOCKED, OPEN, TCP",
     "UDP_BLOCKED, INDEPENDENT_MAPPING,",
     "UDP_BLOCKED, DEPENDENT_MAPPING,",
-    "UDP_BLOCKED, UDP_BLOCKED,"
+    "UDP_BLOCKED, UDP_BLOCKED,",
+    "WEBRTC, WEBRTC, RENDEZVOUS",
+    "WEBRTC, OPEN,",
+    "WEBRTC, UNKNOWN,",
+    "WEBRTC, INDEPENDENT_MAPPING,",
+    "WEBRTC, SERVERS_ONLY,",
+    "SERVERS_ONLY, WEBRTC,",
+    "SERVERS_ONLY, OPEN,",
+    "OPEN, WEBRTC,",
+    "UNKNOWN, WEBRTC,",
+    "INDEPENDENT_MAPPING, WEBRTC,"
   })
   void assignsExactlyThePairsThatConnect(
       Reachability viewerClass, Reachability sourceClass, PathKind expectedKind) {

@@ -17,6 +17,9 @@ public record Ticket(
     LeaseWindow window,
     long macHigh,
     long macLow) {
+  /** The bits of a lease id from this one up are the id of its shard. */
+  public static final int SHARD_ID_SHIFT = 51;
+
   /** Creates the ticket of a whole slot. */
   public Ticket(
       long leaseId,

@@ -16,6 +16,7 @@ import com.sowatch.core.state.MemberTables;
 import com.sowatch.core.table.RetentionEpoch;
 import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.LeaseWindow;
+import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Usage;
 import java.util.List;
@@ -69,7 +70,7 @@ public final class LeaseLedger {
     expiries = new ExpiryWheel(leases.getRows(), nowMs);
     termStartMs = nowMs;
     // A source tells its leases apart by id, so ids are unique across shards and recent terms.
-    idPrefix = ((long) shardId << 51) | ((term & 0xffff) << COUNTER_BITS);
+    idPrefix = ((long) shardId << Ticket.SHARD_ID_SHIFT) | ((term & 0xffff) << COUNTER_BITS);
     for (int lease = NONE + 1; lease <= leases.getCount(); lease++) {
       if (leases.getId(lease) >>> COUNTER_BITS == idPrefix >>> COUNTER_BITS) {
         idCounter = Math.max(idCounter, leases.getId(lease) & (Leases.RELAY_ID_BIT - 1));

@@ -10,15 +10,19 @@ import com.sowatch.core.lease.Leases;
 import com.sowatch.core.member.MemberLayout;
 import com.sowatch.core.reachability.Paths;
 import com.sowatch.core.state.MemberTables;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.RendezvousNotice;
+import com.sowatch.protocol.Signal;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks sources to punch toward their viewers, or to dial their relays. A notice is about a current
- * lease, and names only an address at which that lease's viewer or relay receives, so nobody can
- * direct a source at a third party.
+ * Asks sources to punch toward their viewers, or to dial their relays, and forwards signals. A
+ * notice is about a current lease, and names only an address at which that lease's viewer or relay
+ * receives, so nobody can direct a source at a third party.
  */
 public final class NoticeIssuer {
   private static final int VIEWER_SPACING_MS = 1_000;
@@ -30,9 +34,13 @@ public final class NoticeIssuer {
   private static final int SOURCE_BURST_MS = 4_000;
   private static final int MAX_COUNTED_SLOTS = 16;
 
-  // The generic cell rate algorithm's state, for notices to a member and for notices about it.
+  private static final int SIGNAL_SPACING_MS = 125;
+  private static final int SIGNAL_BURST_MS = 4_000;
+
+  // The generic cell rate algorithm's state, for notices to, about and from a member.
   private static final TimeColumn SOURCE_CHARGED_MS = MemberLayout.NOTICE_ISSUER.addTime();
   private static final TimeColumn VIEWER_CHARGED_MS = MemberLayout.NOTICE_ISSUER.addTime();
+  private static final TimeColumn SIGNAL_CHARGED_MS = MemberLayout.NOTICE_ISSUER.addTime();
 
   private final MemberTables tables;
   private final Rows rows;
@@ -80,6 +88,27 @@ public final class NoticeIssuer {
     }
   }
 
+  /**
+   * Addresses the signal of one end of a current lease to the other end, or returns null. Its
+   * candidates can then name only the sender's own address, or their common private network.
+   */
+  public Batch.@Nullable AddressedNotice routeSignal(long senderId, Signal signal, long nowMs) {
+    int sender = tables.members.findMember(senderId);
+    if (sender == NONE || !canExchangeSignals(sender) || !tryChargeSignal(sender, nowMs)) {
+      return null;
+    }
+    int recipient = findOtherEnd(sender, signal);
+    if (recipient == NONE || !canExchangeSignals(recipient)) {
+      return null;
+    }
+    Endpoint origin = paths.getOrigin(sender);
+    return new Batch.AddressedNotice(
+        tables.sessions.getSender(recipient),
+        signal.withCandidates(
+            origin.withPort(signal.endpoint().port()),
+            origin.hasSameAddress(paths.getOrigin(recipient)) ? signal.localCandidate() : null));
+  }
+
   /** Returns the notices since the previous call. */
   public List<Batch.AddressedNotice> takeNotices() {
     if (notices.isEmpty()) {
@@ -88,6 +117,36 @@ public final class NoticeIssuer {
     List<Batch.AddressedNotice> taken = notices;
     notices = new ArrayList<>();
     return taken;
+  }
+
+  private boolean canExchangeSignals(int member) {
+    return paths.getReachability(member) == Reachability.WEBRTC
+        && paths.isOriginAddressProved(member);
+  }
+
+  private int findOtherEnd(int sender, Signal signal) {
+    int viewer = tables.members.findMember(signal.viewerId());
+    int lease = viewer == NONE ? NONE : leases.getFirst(viewer);
+    while (lease != NONE && leases.getId(lease) != signal.leaseId()) {
+      lease = leases.getNext(lease);
+    }
+    if (lease == NONE || leases.isRetired(lease) || !leases.isOfCurrentIncarnation(lease)) {
+      return NONE;
+    }
+    int source = leases.getSource(lease);
+    if (sender == viewer) {
+      return source;
+    }
+    return sender == source ? viewer : NONE;
+  }
+
+  private boolean tryChargeSignal(int sender, long nowMs) {
+    long chargedMs = rows.get(sender, SIGNAL_CHARGED_MS);
+    if (chargedMs >= nowMs + SIGNAL_BURST_MS) {
+      return false;
+    }
+    rows.set(sender, SIGNAL_CHARGED_MS, Math.max(chargedMs, nowMs) + SIGNAL_SPACING_MS);
+    return true;
   }
 
   private boolean needsNotice(int viewer, int lease, long nowMs) {

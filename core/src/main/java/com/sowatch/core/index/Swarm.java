@@ -22,8 +22,10 @@ public final class Swarm {
 
   final int titleId;
 
+  private static final int CLASS_COUNT = 4;
+
   /** The tries of free and claimable holders, for each address family and class. */
-  private final int[] roots = new int[12];
+  private final int[] roots = new int[4 * CLASS_COUNT];
 
   private final LockstepDetector lockstep = new LockstepDetector();
   private ServerIndex.TitleSites sites = ServerIndex.TitleSites.UNKNOWN;
@@ -175,10 +177,12 @@ public final class Swarm {
           case UNKNOWN, OPEN -> 0;
           case INDEPENDENT_MAPPING -> 1;
           case DEPENDENT_MAPPING -> 2;
-          case UDP_BLOCKED ->
+          case WEBRTC -> 3;
+          case UDP_BLOCKED, SERVERS_ONLY ->
               throw new IllegalArgumentException(
-                  "reachability is UDP_BLOCKED; expected the class of a source");
+                  "reachability is " + reachability + "; expected the class of a source");
         };
-    return (family == AddressFamily.IPV4 ? 0 : 6) + (isClaimable ? 3 : 0) + classIndex;
+    return ((family == AddressFamily.IPV4 ? 0 : 2) + (isClaimable ? 1 : 0)) * CLASS_COUNT
+        + classIndex;
   }
 }

@@ -143,7 +143,7 @@ public final class SwarmRegistry {
    */
   public void updateIndexes(int source, long nowMs) {
     if (members.isServer(source)
-        || paths.getReachability(source) == Reachability.UDP_BLOCKED
+        || !paths.getReachability(source).canUpload()
         || !availability.isListable(source, nowMs)
         || isDisabled(source)) {
       removeFromIndexes(source);

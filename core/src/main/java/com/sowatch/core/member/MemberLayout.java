@@ -39,7 +39,7 @@ public final class MemberLayout {
   public static final RowLayout.Segment ENDPOINT_LEDGER = ROW.addSegment(2);
   public static final RowLayout.Segment FAILURE_RECORDS = ROW.addSegment(1);
   public static final RowLayout.Segment LEASE_HISTORIES = ROW.addSegment(2);
-  public static final RowLayout.Segment NOTICE_ISSUER = ROW.addSegment(2);
+  public static final RowLayout.Segment NOTICE_ISSUER = ROW.addSegment(3);
   public static final RowLayout.Segment PLAYBACKS = ROW.addSegment(8);
   public static final RowLayout.Segment CACHE_SERVICE = ROW.addSegment(2);
   public static final RowLayout.Segment COUNTED_COPIES = ROW.addSegment(3);

@@ -33,6 +33,8 @@ public final class SourceSearch {
     Reachability.DEPENDENT_MAPPING, Reachability.INDEPENDENT_MAPPING, Reachability.OPEN
   };
 
+  private static final Reachability[] BROWSER_CLASSES = {Reachability.WEBRTC};
+
   /** Bounds the search behind one public address, which a carrier's NAT shares among many homes. */
   private static final int MAX_NEIGHBOUR_COUNT = 16;
 
@@ -199,7 +201,7 @@ public final class SourceSearch {
   public int findBusyPeerWithWindow() {
     Demand demand = ranker.getDemand();
     Cadence cadence = demand.cadence();
-    for (Reachability sourceClass : SOURCE_CLASSES) {
+    for (Reachability sourceClass : getSourceClasses()) {
       int root = findUsableHolders(sourceClass, true);
       if (cadence != null && root != NONE) {
         int peer = holders.findWindow(root, findViewerKey(), demand, cadence, this::hasWindow);
@@ -213,7 +215,7 @@ public final class SourceSearch {
 
   /** Returns the title's ranges at peers with a free slot that the viewer's class can use. */
   int countFreeRanges() {
-    return Arrays.stream(SOURCE_CLASSES)
+    return Arrays.stream(getSourceClasses())
         .mapToInt(sourceClass -> findUsableHolders(sourceClass, false))
         .map(root -> root == NONE ? 0 : holders.countRanges(root))
         .sum();
@@ -222,7 +224,7 @@ public final class SourceSearch {
   /** Returns the eligible sources that a search would meet, with one server for each site. */
   List<Integer> listCandidates() {
     List<Integer> candidates = new ArrayList<>();
-    for (Reachability sourceClass : SOURCE_CLASSES) {
+    for (Reachability sourceClass : getSourceClasses()) {
       searchTrie(
           findUsableHolders(sourceClass, false),
           (holder, _) ->
@@ -242,7 +244,7 @@ public final class SourceSearch {
   private void searchRelayedHolders() {
     relayedVisitor.holderCount = 0;
     AddressFamily family = members.getFamily(ranker.getViewer());
-    for (Reachability sourceClass : SOURCE_CLASSES) {
+    for (Reachability sourceClass : getSourceClasses()) {
       if (hasMetIneligibleHolder || !pairRules.canPair(ranker.getViewerClass(), sourceClass)) {
         searchTrie(ranker.getSwarm().findHolders(family, sourceClass, false), relayedVisitor);
       }
@@ -259,7 +261,7 @@ public final class SourceSearch {
     if (!isClaimable) {
       searchNeighbours();
     }
-    for (Reachability sourceClass : SOURCE_CLASSES) {
+    for (Reachability sourceClass : getSourceClasses()) {
       int root = findUsableHolders(sourceClass, isClaimable);
       if (root != NONE) {
         classPrice = ranker.getClassPrice(sourceClass);
@@ -272,6 +274,10 @@ public final class SourceSearch {
     }
     staleHolders.clear();
     return bestPeer;
+  }
+
+  private Reachability[] getSourceClasses() {
+    return ranker.getViewerClass().isBrowser() ? BROWSER_CLASSES : SOURCE_CLASSES;
   }
 
   private int findUsableHolders(Reachability sourceClass, boolean isClaimable) {

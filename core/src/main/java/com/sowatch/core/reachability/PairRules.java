@@ -36,6 +36,9 @@ public final class PairRules {
 
   /** Returns whether viewers of one class may be given sources of another. */
   public boolean canPair(Reachability viewer, Reachability source) {
+    if (viewer.isBrowser() || source.isBrowser()) {
+      return traversal != Traversal.OFF && viewer.canFetchFrom(source);
+    }
     return switch (traversal) {
       case ON -> viewer.canFetchFrom(source);
       case OFF -> Reachability.UDP_BLOCKED.canFetchFrom(source);
@@ -47,12 +50,19 @@ public final class PairRules {
   public boolean canConnect(int viewer, int source, long nowMs) {
     return (canPair(paths.getViewerClass(viewer, nowMs), paths.getReachability(source))
             || canPairLocally(viewer, source))
-        && !failedPairs.hasFailed(paths.getAddressKey(viewer), source, nowMs);
+        && !hasFailed(viewer, source, nowMs);
+  }
+
+  /** Returns whether no path has recently opened from the viewer's address to {@code source}. */
+  public boolean hasFailed(int viewer, int source, long nowMs) {
+    return failedPairs.hasFailed(paths.getAddressKey(viewer), source, nowMs);
   }
 
   /** Returns whether {@code end} may be the viewer or the source of a relayed path. */
   public boolean canUseRelay(int end) {
-    return traversal == Traversal.ON && relays.canDial(end);
+    return traversal == Traversal.ON
+        && relays.canDial(end)
+        && !paths.getReachability(end).isBrowser();
   }
 
   /** Returns whether the shard can tell {@code source} to dial a relay. */
@@ -62,9 +72,12 @@ public final class PairRules {
 
   /** Returns whether a lease may be renewed. Failures with other sources do not end it. */
   public boolean canStayConnected(int viewer, int source) {
-    Reachability viewerClass =
-        paths.isTcpOnly(viewer) ? Reachability.UDP_BLOCKED : paths.getReportedClass(viewer);
-    return canPair(viewerClass, paths.getReachability(source)) || canPairLocally(viewer, source);
+    Reachability viewerClass = paths.getUsableClass(viewer);
+    Reachability sourceClass = paths.getReachability(source);
+    // A new leader has not heard the source of an inherited lease yet.
+    return canPair(viewerClass, sourceClass)
+        || (viewerClass == Reachability.WEBRTC && sourceClass == Reachability.UNKNOWN)
+        || canPairLocally(viewer, source);
   }
 
   /** Records that no path opened, and returns whether that counts against {@code source}. */

@@ -153,11 +153,13 @@ public final class Paths {
   /** Returns the class by which sources are chosen for the viewer. */
   public Reachability getViewerClass(int viewer, long nowMs) {
     if (isTcpOnly(viewer)) {
-      return Reachability.UDP_BLOCKED;
+      return getUsableClass(viewer);
     }
-    return failedPairs.needsOpenSource(viewer, nowMs)
-        ? Reachability.DEPENDENT_MAPPING
-        : getReachability(viewer);
+    Reachability reachability = getReachability(viewer);
+    if (!failedPairs.needsOpenSource(viewer, nowMs)) {
+      return reachability;
+    }
+    return reachability.isBrowser() ? Reachability.SERVERS_ONLY : Reachability.DEPENDENT_MAPPING;
   }
 
   /** Returns whether the latest exchange showed that the member receives at its origin. */
@@ -210,7 +212,16 @@ public final class Paths {
     return viewerCounts[reachability.ordinal()];
   }
 
-  Reachability getReportedClass(int member) {
+  /** Returns the reported class, or what remains of it without datagrams. */
+  Reachability getUsableClass(int viewer) {
+    Reachability reported = getReportedClass(viewer);
+    if (!isTcpOnly(viewer)) {
+      return reported;
+    }
+    return reported.isBrowser() ? Reachability.SERVERS_ONLY : Reachability.UDP_BLOCKED;
+  }
+
+  private Reachability getReportedClass(int member) {
     return CLASSES[rows.get(member, REPORTED_CLASS)];
   }
 
@@ -265,7 +276,7 @@ public final class Paths {
       return Reachability.OPEN;
     }
     if (origin == null) {
-      return Reachability.UDP_BLOCKED;
+      return getUsableClass(member);
     }
     // Most NATs are of this class, and the member reports another one within a round trip.
     return reported == Reachability.UNKNOWN && hasLocalEndpoint(member)
@@ -282,9 +293,11 @@ public final class Paths {
 
   private void updateDetails(
       int member, long addressKey, Connectivity report, @Nullable Endpoint origin) {
-    // A tracker in the same private network sees the local endpoint itself.
+    // A tracker in the same private network sees the local endpoint itself. Browsers signal theirs.
     Endpoint local =
-        origin == null || origin.equals(report.localEndpoint()) ? null : report.localEndpoint();
+        origin == null || origin.equals(report.localEndpoint()) || report.reachability().isBrowser()
+            ? null
+            : report.localEndpoint();
     int localAddress = local == null ? 0 : (int) local.addressLow();
     int localPort = local == null ? NO_LOCAL_PORT : local.port();
     KeyFingerprint key = report.keyFingerprint();

@@ -362,11 +362,12 @@ public final class CacheService {
     return order;
   }
 
-  /** Returns whether most viewers can reach the peer, if only through a relay. */
+  /** Returns whether most viewers of its kind can reach the peer, if only through a relay. */
   private boolean isCountable(int peer) {
     Reachability viewerClass =
         relays.canDial(peer) ? Reachability.OPEN : Reachability.INDEPENDENT_MAPPING;
-    return viewerClass.canFetchFrom(records.getReachability(peer));
+    Reachability peerClass = records.getReachability(peer);
+    return peerClass == Reachability.WEBRTC || viewerClass.canFetchFrom(peerClass);
   }
 
   private void countViewer(int viewer, long nowMs) {

@@ -28,7 +28,10 @@ final class DormantIndex implements HolderIndex.Visitor {
   private static final float HALF_WEIGHT_PIECE_COUNT = 32;
 
   /** The key of the trie of relays, in which each has piece 0, whatever it holds. */
-  private static final int RELAY_KEY = createKey(Limits.MAX_TITLE_ID + 1, true);
+  private static final int RELAY_KEY = createKey(Limits.MAX_TITLE_ID + 1, Reachability.OPEN);
+
+  /** The class of the trie that has every peer but open ones and browsers. */
+  private static final Reachability FILTERED = Reachability.INDEPENDENT_MAPPING;
 
   private static final long RELAY_RANGE = PieceRanges.packRange(0, 0, 1);
 
@@ -84,7 +87,8 @@ final class DormantIndex implements HolderIndex.Visitor {
   /** Indexes the ranges of a peer anew, as far as there is room, unless it is disabled. */
   void addPeer(int peer) {
     removePeer(peer);
-    boolean isOpen = records.getReachability(peer) == Reachability.OPEN;
+    Reachability peerClass = records.getReachability(peer);
+    boolean isOpen = peerClass == Reachability.OPEN;
     int heldCount = holdings.getRangeCount(peer);
     int count = heldCount + (isOpen && relays.getSlotCount(peer) > 0 ? 1 : 0);
     // Inherited records may exceed this tracker's capacity.
@@ -95,7 +99,7 @@ final class DormantIndex implements HolderIndex.Visitor {
     holders.addHolder(peer, count);
     for (int i = 0; i < count; i++) {
       long range = i < heldCount ? holdings.getRange(peer, i) : RELAY_RANGE;
-      int key = i == heldCount ? RELAY_KEY : createKey(PieceRanges.getTitleId(range), isOpen);
+      int key = i == heldCount ? RELAY_KEY : createKey(PieceRanges.getTitleId(range), peerClass);
       if (!rootsByKey.containsKey(key) && rootsByKey.size() < maxTrieCount) {
         rootsByKey.put(key, holders.addTrie(key));
       }
@@ -118,8 +122,9 @@ final class DormantIndex implements HolderIndex.Visitor {
   }
 
   boolean containsTitle(int titleId) {
-    return rootsByKey.containsKey(createKey(titleId, false))
-        || rootsByKey.containsKey(createKey(titleId, true));
+    return rootsByKey.containsKey(createKey(titleId, FILTERED))
+        || rootsByKey.containsKey(createKey(titleId, Reachability.OPEN))
+        || rootsByKey.containsKey(createKey(titleId, Reachability.WEBRTC));
   }
 
   /**
@@ -128,12 +133,17 @@ final class DormantIndex implements HolderIndex.Visitor {
   int findPeer(int viewer, int titleId, int firstPiece, int endPiece, float limit) {
     piece = firstPiece;
     beginSearch(limit, false);
-    if (!records.getReachability(viewer).needsOpenSource()) {
-      searchTrie(viewer, createKey(titleId, false), endPiece);
+    Reachability viewerClass = records.getReachability(viewer);
+    if (viewerClass.isBrowser()) {
+      searchTrie(viewer, createKey(titleId, Reachability.WEBRTC), endPiece);
+      return bestPeer;
+    }
+    if (!viewerClass.needsOpenSource()) {
+      searchTrie(viewer, createKey(titleId, FILTERED), endPiece);
     }
     if (bestPeer == NONE
         || ranker.scoreGroup(locator.locateMember(bestPeer)) > SHORT_RANGE_WEIGHT) {
-      searchTrie(viewer, createKey(titleId, true), endPiece);
+      searchTrie(viewer, createKey(titleId, Reachability.OPEN), endPiece);
     }
     return bestPeer;
   }
@@ -141,7 +151,7 @@ final class DormantIndex implements HolderIndex.Visitor {
   /** Repeats the last {@link #findPeer} among the peers behind NAT, whatever the viewer's class. */
   int findRelayedPeer(int viewer, int titleId, int endPiece, float limit) {
     beginSearch(limit, true);
-    searchTrie(viewer, createKey(titleId, false), endPiece);
+    searchTrie(viewer, createKey(titleId, FILTERED), endPiece);
     return bestPeer;
   }
 
@@ -202,7 +212,7 @@ final class DormantIndex implements HolderIndex.Visitor {
     holders.removeTrie(root);
   }
 
-  private static int createKey(int titleId, boolean isOpen) {
-    return 2 * titleId + (isOpen ? 1 : 0);
+  private static int createKey(int titleId, Reachability peerClass) {
+    return 3 * titleId + (peerClass == Reachability.OPEN ? 1 : 0) + (peerClass.isBrowser() ? 2 : 0);
   }
 }

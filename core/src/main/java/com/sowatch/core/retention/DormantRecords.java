@@ -38,7 +38,9 @@ final class DormantRecords {
           Reachability.OPEN,
           Reachability.INDEPENDENT_MAPPING,
           Reachability.DEPENDENT_MAPPING,
-          Reachability.UDP_BLOCKED);
+          Reachability.UDP_BLOCKED,
+          Reachability.WEBRTC,
+          Reachability.SERVERS_ONLY);
 
   private static final RowLayout.Segment SEGMENT = MemberLayout.DORMANT_RECORDS;
   private static final IntColumn WAKE_SHARD_ID = SEGMENT.addInt(SHARD_BITS, NO_SHARD);

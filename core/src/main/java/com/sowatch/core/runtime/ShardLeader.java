@@ -12,6 +12,7 @@ import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -205,6 +206,10 @@ public final class ShardLeader {
       abandonTerm(e);
       return node.refuseAsNonLeader(exchange);
     }
+  }
+
+  Batch.@Nullable AddressedNotice routeSignal(long senderId, Signal signal, long nowMs) {
+    return shard.routeSignal(senderId, signal, nowMs);
   }
 
   Standing getStanding(Sender sender, Exchange exchange, long nowMs) {

@@ -12,6 +12,7 @@ import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Signal;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -231,6 +232,21 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
       isReleaseScheduled = true;
       scheduler.scheduleTask(this::releaseHeldExchanges, getReleaseIntervalMs());
     }
+  }
+
+  /**
+   * Forwards an authenticated signal, during {@link ClientTransport#openDatagram}.
+   *
+   * @return false if it was dropped
+   */
+  public boolean forwardSignal(long senderId, Signal signal) {
+    ShardLeader leader = findLeader(signal.getShardId());
+    Batch.AddressedNotice addressed =
+        leader == null ? null : leader.routeSignal(senderId, signal, scheduler.readMs());
+    if (addressed != null) {
+      transport.sendNotice(addressed.recipient(), addressed.notice());
+    }
+    return addressed != null;
   }
 
   /** Replies go first, so that a viewer opens its router before its source punches. */

@@ -41,6 +41,7 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Timing;
 import java.util.List;
@@ -207,6 +208,14 @@ public final class Shard {
         ? processor.answerAudit(member, exchange, stamp, paceMs)
         : processor.applyExchange(
             member, sender, exchange, stamp, echoMs, routing, findRoute(sender, exchange), paceMs);
+  }
+
+  /**
+   * Returns the signal to send at once, or null. Its lease has committed, since an end knows it.
+   */
+  public Batch.@Nullable AddressedNotice routeSignal(long senderId, Signal signal, long nowMs) {
+    advanceTime(nowMs);
+    return services.notices.routeSignal(senderId, signal, nowMs);
   }
 
   /** Returns the refusal of a join that belongs to another shard, or null. It changes no state. */

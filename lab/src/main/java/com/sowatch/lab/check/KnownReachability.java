@@ -42,7 +42,7 @@ final class KnownReachability {
         grant.shardId() < Long.SIZE
             && (shardMask >>> grant.shardId() & 1) != 0
             && acknowledgedMs < grant.firstSentMs();
-    return isKnown && !assumeKind(reachability).canServe(assumeKind(grant.viewerReachability()))
+    return isKnown && !canServe(grant.viewerReachability())
         ? "shard %d named source %d, which is %s, to viewer %d, which is %s"
             .formatted(
                 grant.shardId(),
@@ -53,13 +53,19 @@ final class KnownReachability {
         : null;
   }
 
+  private boolean canServe(Reachability viewer) {
+    return reachability.isBrowser() == viewer.isBrowser()
+        && viewer != Reachability.SERVERS_ONLY
+        && assumeKind(reachability).canServe(assumeKind(viewer));
+  }
+
   /** An unclassified peer may be open, which rules out no pair. */
   private static RouterKind assumeKind(Reachability reported) {
     return switch (reported) {
       case UNKNOWN, OPEN -> RouterKind.OPEN;
-      case INDEPENDENT_MAPPING -> RouterKind.INDEPENDENT_MAPPING;
+      case INDEPENDENT_MAPPING, WEBRTC -> RouterKind.INDEPENDENT_MAPPING;
       case DEPENDENT_MAPPING -> RouterKind.DEPENDENT_MAPPING;
-      case UDP_BLOCKED -> RouterKind.UDP_BLOCKED;
+      case UDP_BLOCKED, SERVERS_ONLY -> RouterKind.UDP_BLOCKED;
     };
   }
 }

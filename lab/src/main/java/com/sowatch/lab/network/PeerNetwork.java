@@ -14,6 +14,7 @@ import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.TitleStatePage;
 import com.sowatch.protocol.TrackerMessage;
@@ -160,7 +161,7 @@ final class PeerNetwork {
               notice.viewerId(),
               notice.issuedMs(),
               geography.getEndpoint(notice.viewerId()).withPort(notice.endpoint().port()));
-      case Reply _, Hint _, TitleStatePage _ -> message;
+      case Reply _, Hint _, Signal _, TitleStatePage _ -> message;
     };
   }
 

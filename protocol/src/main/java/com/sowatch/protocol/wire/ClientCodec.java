@@ -4,6 +4,7 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.auth.AccessPass;
@@ -56,6 +57,13 @@ public final class ClientCodec {
   public ByteBuffer sealProbe(Credential credential, Probe probe) {
     credential.token().encode(cipher.startHeader(Datagrams.TO_TRACKER));
     int length = traversalFormat.encodeProbe(probe, cipher.startPlaintext());
+    return cipher.sealDatagram(credential.sessionKey(), length, 0);
+  }
+
+  /** Returns the datagram, in a buffer that the next call overwrites. */
+  public ByteBuffer sealSignal(Credential credential, Signal signal) {
+    credential.token().encode(cipher.startHeader(Datagrams.TO_TRACKER));
+    int length = traversalFormat.encodeNotice(signal, cipher.startPlaintext());
     return cipher.sealDatagram(credential.sessionKey(), length, 0);
   }
 

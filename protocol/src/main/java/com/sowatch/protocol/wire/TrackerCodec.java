@@ -7,6 +7,7 @@ import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.TitleStatePage;
 import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.auth.AccessPass;
@@ -71,6 +72,10 @@ public final class TrackerCodec {
       Probe probe = traversalFormat.decodeProbe(plaintext);
       if (probe != null) {
         return new AuthenticProbe(credential, probe);
+      }
+      Signal signal = traversalFormat.decodeSignal(plaintext);
+      if (signal != null) {
+        return new AuthenticSignal(credential, signal);
       }
       TitleStateQuery query = titleStateFormat.decodeQuery(plaintext);
       if (query != null) {

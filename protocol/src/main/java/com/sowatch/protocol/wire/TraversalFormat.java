@@ -1,10 +1,15 @@
 package com.sowatch.protocol.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Hint;
+import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.RendezvousNotice;
+import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.sbe.HintDecoder;
@@ -19,6 +24,8 @@ import com.sowatch.protocol.sbe.RelayNoticeDecoder;
 import com.sowatch.protocol.sbe.RelayNoticeEncoder;
 import com.sowatch.protocol.sbe.RendezvousNoticeDecoder;
 import com.sowatch.protocol.sbe.RendezvousNoticeEncoder;
+import com.sowatch.protocol.sbe.SignalDecoder;
+import com.sowatch.protocol.sbe.SignalEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +66,60 @@ final class TraversalFormat {
   }
 
   int encodeNotice(Notice notice, MutableDirectBuffer buffer) {
+    if (notice instanceof Signal signal) {
+      return encodeSignal(signal, buffer);
+    }
     return notice instanceof Hint hint
         ? encodeHint(hint, buffer)
         : encodeRendezvousNotice((RendezvousNotice) notice, buffer);
+  }
+
+  private int encodeSignal(Signal signal, MutableDirectBuffer buffer) {
+    var encoder =
+        new SignalEncoder()
+            .wrapAndApplyHeader(buffer, 0, headerEncoder)
+            .leaseId(signal.leaseId())
+            .viewerId(signal.viewerId());
+    Signal.LocalCandidate local = signal.localCandidate();
+    Fields.encodeEndpoint(encoder.endpoint(), signal.endpoint());
+    Fields.encodeEndpoint(
+        encoder.localCandidate(),
+        local == null
+            ? new Endpoint(0, 0, 0)
+            : new Endpoint(local.high(), local.low(), local.port()));
+    Fields.encodeFingerprint(encoder.fingerprint(), signal.fingerprint());
+    byte[] fragment = signal.usernameFragment().getBytes(UTF_8);
+    byte[] password = signal.password().getBytes(UTF_8);
+    return encoder
+        .putUsernameFragment(fragment, 0, fragment.length)
+        .putPassword(password, 0, password.length)
+        .limit();
+  }
+
+  @Nullable Signal decodeSignal(DirectBuffer buffer) {
+    if (Fields.readTemplateId(headerDecoder, buffer) != SignalDecoder.TEMPLATE_ID) {
+      return null;
+    }
+    var decoder = new SignalDecoder().wrapAndApplyHeader(buffer, 0, headerDecoder);
+    Endpoint local = Fields.decodeEndpoint(decoder.localCandidate());
+    KeyFingerprint fingerprint = Fields.decodeFingerprint(decoder.fingerprint());
+    if (fingerprint == null) {
+      throw new IllegalArgumentException("the signal's fingerprint is all zeros");
+    }
+    byte[] fragment = new byte[decoder.usernameFragmentLength()];
+    decoder.getUsernameFragment(fragment, 0, fragment.length);
+    byte[] password = new byte[decoder.passwordLength()];
+    decoder.getPassword(password, 0, password.length);
+    return new Signal(
+        decoder.leaseId(),
+        decoder.viewerId(),
+        Fields.decodeEndpoint(decoder.endpoint()),
+        local.port() == 0
+            ? null
+            : new Signal.LocalCandidate(local.addressHigh(), local.addressLow(), local.port()),
+        fingerprint,
+        new String(fragment, UTF_8),
+        new String(password, UTF_8));
   }
 
   private int encodeHint(Hint hint, MutableDirectBuffer buffer) {
@@ -95,6 +153,7 @@ final class TraversalFormat {
       case RendezvousNoticeDecoder.TEMPLATE_ID -> decodeNotice(buffer);
       case HintDecoder.TEMPLATE_ID -> decodeHint(buffer);
       case RelayNoticeDecoder.TEMPLATE_ID -> decodeRelayNotice(buffer);
+      case SignalDecoder.TEMPLATE_ID -> decodeSignal(buffer);
       default -> null;
     };
   }

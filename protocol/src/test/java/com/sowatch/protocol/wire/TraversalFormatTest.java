@@ -14,6 +14,7 @@ import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
@@ -105,5 +106,40 @@ class TraversalFormatTest {
     assertThat(KeyFingerprint.parse(pin)).hasToString(pin);
     assertThatThrownBy(() -> KeyFingerprint.parse("AAAA"))
         .hasMessageContaining("key fingerprint length");
+  }
+
+  @Test
+  void longestSignalSurvivesBothDirections() throws RejectedException {
+    var local = new Signal.LocalCandidate(-1, 2, 65_535);
+    var signal =
+        new Signal(
+            4_095L << 51 | 7,
+            2,
+            ENDPOINT,
+            local,
+            new KeyFingerprint(1, 2, 3, 4),
+            "a+/9".repeat(8),
+            "Z".repeat(64));
+    Signal withoutLocal = signal.withCandidates(ENDPOINT, null);
+
+    assertThat(signal.getShardId()).isEqualTo(4_095);
+    assertThat(tracker.openRequest(client.sealSignal(source, signal), 0))
+        .isEqualTo(new AuthenticSignal(source, signal));
+    assertThat(
+            client.openMessage(
+                source.sessionKey(), tracker.sealNotice(1, source.sessionKey(), withoutLocal)))
+        .isEqualTo(withoutLocal);
+  }
+
+  @Test
+  void signalCarriesNoOtherCandidate() {
+    var fingerprint = new KeyFingerprint(1, 2, 3, 4);
+
+    assertThatThrownBy(() ->
+            new Signal(1, 2, ENDPOINT, null, fingerprint, "abcd\r\na=candidate", "p".repeat(24)))
+        .hasMessageContaining("usernameFragment");
+    assertThatThrownBy(
+            () -> new Signal.LocalCandidate(0, Endpoint.parse("203.0.113.9:1").addressLow(), 53))
+        .hasMessageContaining("RFC 1918");
   }
 }

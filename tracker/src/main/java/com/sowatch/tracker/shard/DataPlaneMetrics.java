@@ -29,7 +29,9 @@ public final class DataPlaneMetrics {
     /** A reply's batch committed too late, or its leadership ended first. */
     UNCOMMITTED,
     /** A reply exceeded the amplification limit. */
-    OVERSIZED
+    OVERSIZED,
+    /** A signal was not between the ends of a lease of this leader, or exceeded its rate. */
+    UNROUTED_SIGNAL
   }
 
   final EnumCounters<Purpose> exchanges = new EnumCounters<>(Purpose.class);

@@ -6,6 +6,7 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.RejectedException;
@@ -14,11 +15,13 @@ import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.wire.AuthenticProbe;
 import com.sowatch.protocol.wire.AuthenticRequest;
+import com.sowatch.protocol.wire.AuthenticSignal;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.protocol.wire.AuthorizedQuery;
 import com.sowatch.protocol.wire.TrackerCodec;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
 import com.sowatch.tracker.shard.ClientSender.FutureSender;
+import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
 import com.sowatch.tracker.udp.LocalEndpoint;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +78,11 @@ final class RequestDispatcher implements TrackerCodec.KeyCache {
         boolean isStale = node.isPolicyStale();
         ByteBuffer page = codec.sealPage(credential, node.titleStates.readPage(query, isStale));
         sendAnswer(page, datagram.getDestination(), datagram);
+      }
+      case AuthenticSignal(Credential credential, Signal signal) -> {
+        if (!runtime.forwardSignal(credential.token().peerId(), signal)) {
+          node.metrics.drops.incrementCount(DropCause.UNROUTED_SIGNAL);
+        }
       }
       case AuthenticProbe request -> {
         node.metrics.probeCount.increment();
