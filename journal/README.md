@@ -325,6 +325,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [fork-4: the removal of an emptied founder keeps two foundings apart](bugs/fork-4.md)
 - [fork-5: a merge leaves a pinned split on a replaced id](bugs/fork-5.md)
 - [forked-log: a returning replica keeps the log of a lost history](bugs/forked-log.md)
+- [old-fork: a fork of the control table is not detected after 16 terms](bugs/old-fork.md)
 - [forked-shard-log: replicas of two histories serve one shard](bugs/forked-shard-log.md)
 - [founding-1: a second founding's maps replace the first's](bugs/founding-1.md)
 - [founding-2: leftover trackers acknowledge writes beside a restored cluster](bugs/founding-2.md)

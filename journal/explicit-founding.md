@@ -58,7 +58,7 @@ Such a tracker now deletes all its replicas and rebuilds them. At a start it als
 Refusing the connection, as between foundings, would cover a tracker that was only cut off too. I did not build it, because a false alarm would split a healthy cluster for good. If such a tracker wins, the others save their history instead, and that is reported.
 A shard whose log has forked while the control table has not changed goes unnoticed.
 
-Two limits remain, both from reading. Trackers without a leader still fetch maps from each other. And a copy that is more than 16 terms ahead is not recognized by a leader that is just opening its term, which then adopts it.
+One limit remains, from reading: trackers without a leader still fetch maps from each other. A second, a fork that is more than 16 terms old, is [fixed](bugs/old-fork.md).
 
 ## Backups
 

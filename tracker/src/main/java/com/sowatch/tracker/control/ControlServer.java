@@ -54,7 +54,9 @@ final class ControlServer {
     static FetchResponse fromTable(boolean isLeader, ControlTable table, long afterRevision) {
       synchronized (table) {
         return new FetchResponse(
-            isLeader, table.readPage(afterRevision, PAGE_CHAR_COUNT), TermHistory.fromTable(table));
+            isLeader,
+            table.readPage(afterRevision, PAGE_CHAR_COUNT),
+            TermHistory.fromTable(table, afterRevision));
       }
     }
   }

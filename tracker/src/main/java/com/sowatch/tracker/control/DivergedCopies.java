@@ -68,7 +68,8 @@ public final class DivergedCopies {
     // Only a commit proves leadership.
     ControlServer.sendCommit(rpc, leaderId, new Transaction(Map.of(), Map.of()));
     ControlTable table = ControlRecovery.fetchCopy(rpc, leaderId);
-    if (table.getRevision() >= own.revision() && !own.divergesFrom(TermHistory.fromTable(table))) {
+    if (table.getRevision() >= own.revision()
+        && !own.divergesFrom(TermHistory.fromTable(table, own.revision()))) {
       return;
     }
     Path directory = dataDirectory.resolve(NAME_PREFIX + Long.toHexString(own.getPosition()));

@@ -3,6 +3,7 @@ package com.sowatch.tracker.control;
 import com.google.common.hash.Hashing;
 import com.sowatch.protocol.io.Json;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,13 @@ record TermHistory(List<Term> terms, long revision) {
   private static final long MAX_FIRST_POSITION = 1L << 52;
 
   private static final String KEY_PREFIX = "control/terms/";
-  private static final int RETAINED_TERM_COUNT = 16;
+
+  /**
+   * By its last revision, each term before the latest ones. Only a comparison of tables reads it.
+   */
+  private static final String PAST_KEY_PREFIX = "control/past-terms/";
+
+  private static final int LATEST_TERM_COUNT = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** {@code previousRevision} is the last one of the earlier terms. */
@@ -48,10 +55,36 @@ record TermHistory(List<Term> terms, long revision) {
     }
   }
 
-  /** Returns the write that begins a term. It replaces the oldest term. */
+  /** Returns the history with every term since {@code oldestRevision}, if that is not 0. */
+  static TermHistory fromTable(ControlTable table, long oldestRevision) {
+    synchronized (table) {
+      List<Term> terms = new ArrayList<>(fromTable(table).terms);
+      while (oldestRevision > 0 && terms.getLast().previousRevision >= oldestRevision) {
+        String text = table.getEntry(PAST_KEY_PREFIX + terms.getLast().previousRevision).value();
+        if (text == null) {
+          break;
+        }
+        terms.add(Json.MAPPER.readValue(text, Term.class));
+      }
+      return new TermHistory(terms, table.getRevision());
+    }
+  }
+
+  /** Returns the writes that begin a term. The oldest of the latest terms becomes a past one. */
   static Map<String, String> planTerm(ControlTable table) {
     var opening = new Opening(RANDOM.nextLong(MAX_FIRST_POSITION), table.getLastWriteRevision());
-    return Map.of(listEntries(table).getLast().key(), Json.toText(opening));
+    ControlTable.Entry oldest = listEntries(table).getLast();
+    if (oldest.value() == null) {
+      return Map.of(oldest.key(), Json.toText(opening));
+    }
+    List<Term> terms = fromTable(table).terms;
+    long lastRevision =
+        terms.size() > 1 ? terms.get(terms.size() - 2).previousRevision : opening.previousRevision;
+    return Map.of(
+        oldest.key(),
+        Json.toText(opening),
+        PAST_KEY_PREFIX + lastRevision,
+        Json.toText(terms.getLast()));
   }
 
   /** Returns a number below {@link #MAX_FIRST_POSITION} that identifies {@code text}. */
@@ -77,7 +110,10 @@ record TermHistory(List<Term> terms, long revision) {
     return null;
   }
 
-  /** Returns whether each of the tables is known to have a write that the other lacks. */
+  /**
+   * Returns whether each of the tables is known to have a write that the other lacks. The longer
+   * history must reach back to the other's revision.
+   */
   boolean divergesFrom(TermHistory other) {
     if (other.revision > revision) {
       return other.divergesFrom(this);
@@ -95,7 +131,7 @@ record TermHistory(List<Term> terms, long revision) {
   }
 
   private static List<ControlTable.Entry> listEntries(ControlTable table) {
-    return IntStream.range(0, RETAINED_TERM_COUNT)
+    return IntStream.range(0, LATEST_TERM_COUNT)
         .mapToObj(index -> table.getEntry(KEY_PREFIX + index))
         .sorted(Comparator.comparingLong(ControlTable.Entry::revision).reversed())
         .toList();

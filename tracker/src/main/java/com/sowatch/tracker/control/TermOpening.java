@@ -45,7 +45,8 @@ final class TermOpening {
   /** A table that is adopting a copy has entries of both, and must go on. */
   static boolean hasDiverged(ControlTable table, ControlTable copy) {
     return readNumber(table, PENDING_EPOCH_KEY) == 0
-        && TermHistory.fromTable(table).divergesFrom(TermHistory.fromTable(copy));
+        && TermHistory.fromTable(table, copy.getRevision())
+            .divergesFrom(TermHistory.fromTable(copy, table.getRevision()));
   }
 
   static boolean hasRecovery(ControlTable table, String recoveryId) {

@@ -2,6 +2,8 @@ package com.sowatch.tracker.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +63,40 @@ class TermHistoryTest {
     assertThat(TermOpening.hasDiverged(table, rolledBack)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {15, 16, 17, 40})
+  void forkIsDetectedAfterAnyNumberOfTerms(int termCount) {
+    openTerm(table);
+    ControlTable forked = copyTable(table);
+    openTerm(forked);
+    writeValues(forked, 1);
+    writeValues(table, 5);
+    for (int count = 0; count < termCount; count++) {
+      openTerm(table);
+    }
+
+    assertThat(TermOpening.hasDiverged(forked, table)).isTrue();
+    assertThat(TermOpening.hasDiverged(table, forked)).isTrue();
+    assertThat(isExcludedByFetch(forked)).isTrue();
+  }
+
+  @Test
+  void copyOfAnyEarlierRevisionIsIncluded() {
+    List<ControlTable> copies = new ArrayList<>();
+    for (int count = 0; count < 40; count++) {
+      openTerm(table);
+      copies.add(copyTable(table));
+      writeValues(table, count % 3);
+      if (count % 7 == 0) {
+        table.applyTransaction(Transaction.createEpochStart(0));
+      }
+      copies.add(copyTable(table));
+    }
+
+    assertThat(copies)
+        .noneMatch(copy -> TermOpening.hasDiverged(copy, table) || isExcludedByFetch(copy));
+  }
+
   @Test
   void adoptedCopyIsIncludedButALaterOneIsNot() {
     openTerm(table);
@@ -77,6 +113,11 @@ class TermHistoryTest {
 
     assertThat(TermOpening.hasDiverged(rolledBack, adopted)).isFalse();
     assertThat(TermOpening.hasDiverged(rolledBack, table)).isTrue();
+  }
+
+  private boolean isExcludedByFetch(ControlTable copy) {
+    return ControlServer.FetchResponse.fromTable(true, table, copy.getRevision())
+        .excludes(TermHistory.fromTable(copy));
   }
 
   private void openTerm(ControlTable target) {
