@@ -123,6 +123,36 @@ class DiskFaultTest extends ClusterFixture {
     }
   }
 
+  /** A pre-vote and a vote read the last log id through the queue of their group's log. */
+  @Test
+  void electionDoesNotWaitForTheWritesOfOtherGroups() throws Exception {
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(1);
+    cluster.moveLeadership(1);
+    cluster.waitForConvergence(1, 2, 3);
+    var writeEnd = new CompletableFuture<Boolean>();
+    try {
+      for (int nodeId : List.of(2, 3)) {
+        var state = new RecordingStateMachine();
+        Replica other = cluster.getNode(nodeId).host().startGroup("other", Set.of(nodeId), state);
+        cluster.waitUntil("the other group has a leader", () -> other.getLeaderId() == nodeId);
+        RaftReplicas.blockLogThread(other, writeEnd);
+      }
+
+      cluster.stopNodes(1);
+
+      cluster.waitUntil(
+          "a survivor has won an election",
+          () ->
+              Stream.of(2, 3)
+                  .anyMatch(id -> RaftReplicas.isElected(cluster.getNode(id).replica())));
+    } finally {
+      writeEnd.complete(true);
+    }
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(2, 3);
+  }
+
   /** The new leader's heartbeats need the lock under which node 2 stores the term. */
   @Test
   void slowVoteWriteDoesNotBlockTheEventLoop() throws Exception {

@@ -82,6 +82,8 @@ public final class JraftInternals {
           Failable.get(() -> Class.forName(LogManagerImpl.class.getName() + "$StableClosureEvent")),
           "done",
           LogManager.StableClosure.class);
+  private static final Class<?> LAST_LOG_ID_CLOSURE =
+      Failable.get(() -> Class.forName(LogManagerImpl.class.getName() + "$LastLogIdClosure"));
   private static final VarHandle PROPOSAL_DISRUPTOR =
       findField(NodeImpl.class, "applyDisruptor", Disruptor.class);
   private static final VarHandle WRITE_LOCK = findField(NodeImpl.class, "writeLock", Lock.class);
@@ -119,6 +121,12 @@ public final class JraftInternals {
   public static List<LogEntry> getEntries(Object logEvent) {
     var closure = (LogManager.StableClosure) LOG_EVENT_CLOSURE.get(logEvent);
     return closure == null || closure.getEntries() == null ? List.of() : closure.getEntries();
+  }
+
+  /** Returns whether an event of {@link #detachLogQueue} only reads the last log id. */
+  public static boolean isLastLogIdRead(Object logEvent) {
+    return LAST_LOG_ID_CLOSURE.isInstance(
+        (LogManager.StableClosure) LOG_EVENT_CLOSURE.get(logEvent));
   }
 
   /** Sets how long {@code node} stays a candidate, from its next election on. */

@@ -70,7 +70,8 @@ final class JraftNode {
     raftOptions.setElectionHeartbeatFactor(HEARTBEATS_PER_ELECTION_TIMEOUT);
     raftOptions.setDisruptorBufferSize(2 * Leadership.MAX_PENDING_ENTRIES);
     raftOptions.setMaxLogsInMemoryBytes(2L * Leadership.MAX_PENDING_BYTES);
-    raftOptions.setMaxReplicatorInflightMsgs(32);
+    // An append for each tick of a second, which a commit takes on a slow disk.
+    raftOptions.setMaxReplicatorInflightMsgs(64);
     raftOptions.setMaxByteCountPerRpc(1 << 20);
 
     // RaftRequestRouter does the routing. JRaft's JVM-wide registry would only forbid two clusters

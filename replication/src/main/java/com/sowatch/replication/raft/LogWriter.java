@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
 /**
@@ -46,7 +47,7 @@ public final class LogWriter implements AutoCloseable {
   /** Serves {@code events}, those of a node's log manager, for as long as JRaft publishes any. */
   void addLog(EventQueue events, ReplicaStorage storage, Consumer<Throwable> failureHandler) {
     var log = new Log(events, storage, failureHandler);
-    events.setListener(() -> markReady(log));
+    events.setListener(log::scheduleEvents);
   }
 
   /** Call after every node has stopped. */
@@ -79,7 +80,7 @@ public final class LogWriter implements AutoCloseable {
         LockSupport.parkNanos(delayNanos);
         continue;
       }
-      List<Log> logs = takeBatch();
+      List<Log> logs = takeBatch().stream().filter(Log::beginBatch).toList();
       logs.forEach(Log::stageEntries);
       logs.forEach(Log::handleEvents);
     }
@@ -109,6 +110,10 @@ public final class LogWriter implements AutoCloseable {
     private final EventQueue events;
     private final ReplicaStorage storage;
     private final Consumer<Throwable> failureHandler;
+
+    /** Its holder consumes {@code events}. The log thread holds it for a whole batch. */
+    private final ReentrantLock consumerLock = new ReentrantLock();
+
     private long writeNanos = System.nanoTime() - 2 * BUSY_PERIOD_NANOS;
     private int batchEventCount;
 
@@ -116,6 +121,31 @@ public final class LogWriter implements AutoCloseable {
       this.events = events;
       this.storage = storage;
       this.failureHandler = failureHandler;
+    }
+
+    void scheduleEvents() {
+      if (!consumerLock.isHeldByCurrentThread() && consumerLock.tryLock()) {
+        try {
+          answerReads();
+        } finally {
+          consumerLock.unlock();
+        }
+      }
+      if (events.getEventCount() > 0) {
+        markReady(this);
+      }
+    }
+
+    /** Returns whether there is anything to write. If so, {@link #handleEvents} must follow. */
+    @SuppressWarnings("LockNotBeforeTry") // The lock outlasts the call.
+    boolean beginBatch() {
+      consumerLock.lock();
+      answerReads();
+      if (events.getEventCount() > 0) {
+        return true;
+      }
+      consumerLock.unlock();
+      return false;
     }
 
     /** Ends the batch with the first event that is no append, such as a truncation. */
@@ -146,8 +176,14 @@ public final class LogWriter implements AutoCloseable {
     /** The first append of a batch commits the staged entries of all its logs. */
     void handleEvents() {
       events.handleEvents(batchEventCount, failureHandler);
-      if (events.getEventCount() > 0) {
-        markReady(this);
+      consumerLock.unlock();
+      scheduleEvents();
+    }
+
+    /** Votes read the last log id, and would time out behind the other groups' slow syncs. */
+    private void answerReads() {
+      while (events.getEventCount() > 0 && JraftInternals.isLastLogIdRead(events.peekEvent(0))) {
+        events.handleEvents(1, failureHandler);
       }
     }
   }

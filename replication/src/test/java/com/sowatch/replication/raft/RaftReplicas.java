@@ -3,15 +3,23 @@ package com.sowatch.replication.raft;
 import static org.awaitility.Awaitility.await;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.Replicator;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.sowatch.replication.Replica;
+import com.sowatch.replication.internal.JraftInternals;
 import com.sowatch.replication.transport.Lane;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.lang3.ThreadUtils;
@@ -36,6 +44,24 @@ public final class RaftReplicas {
   /** Makes each write of a recovered replica's term or vote last until {@code end} completes. */
   public static void blockVoteWrites(Replica replica, CompletableFuture<Boolean> end) {
     ((RaftReplica) replica).getStorage().setVoteFilter(_ -> end.join());
+  }
+
+  /** Blocks the host's log thread in an append of {@code replica}, until {@code end} completes. */
+  public static void blockLogThread(Replica replica, CompletableFuture<Boolean> end) {
+    var isBlocked = new CompletableFuture<Boolean>();
+    var closure =
+        new LogManager.StableClosure() {
+          @Override
+          public void run(Status status) {
+            isBlocked.complete(true);
+            end.join();
+          }
+        };
+    var entry = new LogEntry(EntryType.ENTRY_TYPE_NO_OP);
+    entry.setId(new LogId(0, ((RaftReplica) replica).getTerm()));
+    JraftInternals.getLogManager(((RaftReplica) replica).getNode())
+        .appendEntries(new ArrayList<>(List.of(entry)), closure);
+    isBlocked.join();
   }
 
   /**
@@ -70,6 +96,11 @@ public final class RaftReplicas {
             RaftMethod.APPEND_ENTRIES.name(),
             new IncarnationGuard(incarnation).encodeMessage(request),
             Duration.ofSeconds(30));
+  }
+
+  /** Returns whether {@code replica} has won an election, even if it has committed nothing yet. */
+  public static boolean isElected(Replica replica) {
+    return ((RaftReplica) replica).getNode().isLeader(false);
   }
 
   /** Starts a transfer without checking that the target is reachable. */
