@@ -458,6 +458,58 @@ paths:
           description: OK
           content: {application/json: {schema: {type: array, items: {type: integer}}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/revocations:
+    get:
+      summary: The revoked subjects.
+      parameters:
+        - {name: allow_stale, in: query, description: Answer without a quorum., schema: {type: boolean}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RevocationStatus'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/revocations/subjects/{subject}:
+    put:
+      summary: Revoke the subject of login tokens.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
+        - {name: subject, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RevocationStatus'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Undo that.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
+        - {name: subject, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RevocationStatus'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/revocations/polls:
+    post:
+      summary: The revocations, unless the follower has this version. Missing ones are restored unless they were undone.
+      x-access: account
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                version: {type: string}
+                is_stored: {type: boolean}
+                missing_revocations: {type: array, maxItems: 500, items: {$ref: '#/components/schemas/Revocation'}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RevocationUpdate'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/viewer-verifications:
     post:
       summary: Whether a viewer's credential is authentic, whatever its expiry.
@@ -990,6 +1042,27 @@ components:
         and 503 if another tracker or a later attempt may succeed.
       content: {application/json: {schema: {type: object, properties: {error: {type: string}, code: {enum: [write_headers_required, request_id_reused, already_initialized, other_founding]}}}}}
   schemas:
+    Revocation:
+      type: object
+      properties:
+        id: {type: string}
+        subject: {type: string}
+        signature: {type: string}
+    RevocationStatus:
+      type: object
+      properties:
+        subjects: {type: array, items: {type: string}}
+        restored_subjects: {type: array, items: {type: string}}
+        sequence: {type: integer}
+        stored_sequence: {type: integer, description: The latest write that a follower has stored.}
+    RevocationUpdate:
+      type: object
+      properties:
+        version: {type: string}
+        sequence: {type: integer}
+        is_current: {type: boolean}
+        revocations: {type: [array, 'null'], items: {$ref: '#/components/schemas/Revocation'}}
+        rejected_subjects: {type: array, items: {type: string}}
     Registration:
       type: object
       properties:

@@ -49,6 +49,11 @@
       <version>2.61.10</version>
     </dependency>
     <dependency>
+      <groupId>com.nimbusds</groupId>
+      <artifactId>nimbus-jose-jwt</artifactId>
+      <version>10.10</version>
+    </dependency>
+    <dependency>
       <groupId>io.lindstrom</groupId>
       <artifactId>m3u8-parser</artifactId>
       <version>0.27</version>

@@ -12,6 +12,8 @@ Found by a model reviewing the times to return. Four viewer ids banned any peer 
 `LeaseArchive` now keeps a 31-bit hash of 8,192 displaced viewers, any two of which ban. Only further ones enter the filter. Archives are logged by appending, and share 1/32 of the shard's heap.
 A first version lengthened the history itself and dropped the filter, which caused [leases-1](leases-1.md) and [leases-2](leases-2.md).
 
+**Third fix.** Anyone could get two ids, and so two leases. With a [login](../login.md), reports count once for each subject (`ShardAnswerTest.idsOfOneSubjectCountAsOneAccuser`). Two accounts, or two ids of a public catalogue, still suffice.
+
 **What remains.** Bounded memory must forget or guess. Beyond those bounds the filter fills as before.
 
 **Tests.** `ShardAnswerTest.viewersWithoutALeaseCannotBanAPeer` was an expected failure. `ShardRankingTest.peerWithThousandsOfViewersIsBannedByTwoOfTheFirstAndByNoStranger` covers the second fix.

@@ -1,14 +1,23 @@
 """An account service's process and its API."""
 
 import functools
+import re
 import urllib.parse
 from typing import Any
 
+from harness import processes
+from harness.builds import Build
 from harness.http_client import send_json_request
 from harness.service import Service
 from harness.waiting import require_condition, wait_until
 
 ACCOUNT_PORT = 7420
+
+
+@functools.cache
+def _supports_login(build: Build) -> bool:
+    usage = processes.run_sowatch("--help", build=build).stdout
+    return re.search(r"^ +subject ", usage, re.MULTILINE) is not None
 
 
 class AccountService(Service):
@@ -17,6 +26,13 @@ class AccountService(Service):
     @property
     def url(self) -> str:
         return f"{'https' if 'tls' in self.config else 'http'}://{self.config['listen_address']}"
+
+    def start_process(self) -> None:
+        """Declares the catalogue public unless there is a login, as the upgrade steps require."""
+        self.config.pop("public_catalogue", None)
+        if _supports_login(self.build) and "login" not in self.config:
+            self.config["public_catalogue"] = True
+        super().start_process()
 
     def get_readiness_url(self) -> str:
         return f"{self.url}/healthz"

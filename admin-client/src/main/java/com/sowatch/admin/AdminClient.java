@@ -170,6 +170,14 @@ public final class AdminClient implements AutoCloseable {
     return CatalogueUpdate.joinPages(pages);
   }
 
+  public RevocationUpdate pollRevocations(RevocationPoll poll) throws IOException {
+    return readJson(
+        sendRequest(
+            "/v1/revocations/polls",
+            createJsonRequest("POST", poll).andThen(request -> request.timeout(READ_TIMEOUT))),
+        RevocationUpdate.class);
+  }
+
   /**
    * Reports {@code records} that the catalogue does not include, and returns those that await the
    * operator's decision. The others are resolved.

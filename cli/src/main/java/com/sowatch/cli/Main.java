@@ -18,6 +18,7 @@ import com.sowatch.cli.tracker.NodeCommand;
 import com.sowatch.cli.tracker.PolicyCommand;
 import com.sowatch.cli.tracker.ShardCommand;
 import com.sowatch.cli.tracker.StatusCommand;
+import com.sowatch.cli.tracker.SubjectCommand;
 import com.sowatch.cli.tracker.TitleCommand;
 import com.sowatch.cli.tracker.TokenCommand;
 import com.sowatch.cli.tracker.TrackerCommand;
@@ -70,6 +71,7 @@ public final class Main {
           ShardCommand.class,
           BackupCommand.class,
           PolicyCommand.class,
+          SubjectCommand.class,
           TitleCommand.class,
           CatalogueCommand.class,
           MapCommand.class,

@@ -9,7 +9,19 @@ import java.io.IOException;
 public final class AccessRefusedException extends IOException {
   private static final long serialVersionUID = 1;
 
+  private final boolean isLoginRejected;
+
   public AccessRefusedException(String message) {
+    this(message, false);
+  }
+
+  AccessRefusedException(String message, boolean isLoginRejected) {
     super(message);
+    this.isLoginRejected = isLoginRejected;
+  }
+
+  /** Returns whether the login token is missing, expired or invalid, so that a sign-in may help. */
+  public boolean isLoginRejected() {
+    return isLoginRejected;
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A viewer's access to the account service. {@link HttpAccountClient} talks to the reference one;
- * an application with its own login implements this. Methods block, and must be thread-safe.
+ * an application with another one implements this. Methods block, and must be thread-safe.
  */
 public interface AccountClient {
   /**

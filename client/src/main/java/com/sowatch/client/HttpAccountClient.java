@@ -43,6 +43,7 @@ public final class HttpAccountClient implements AccountClient {
   private final HttpClient httpClient;
   private final MultiAddressClient sender;
   private final @Nullable AddressFamily family;
+  private volatile @Nullable LoginTokens loginTokens;
   private final AtomicReference<@Nullable String> firstTitleName = new AtomicReference<>();
   private final AtomicReference<@Nullable EarlyDescriptor> earlyDescriptor =
       new AtomicReference<>();
@@ -93,9 +94,20 @@ public final class HttpAccountClient implements AccountClient {
     return this;
   }
 
+  /**
+   * Signs each request in with a token from {@code provider}, as a service with a login requires.
+   * Call it before a viewer starts. Returns this client.
+   */
+  public HttpAccountClient setLoginTokenProvider(LoginTokenProvider provider) {
+    loginTokens = new LoginTokens(provider);
+    return this;
+  }
+
   @Override
   public AccountClient selectFamily(AddressFamily newFamily) {
-    return new HttpAccountClient(serviceUri, httpClient, sender, newFamily);
+    var client = new HttpAccountClient(serviceUri, httpClient, sender, newFamily);
+    client.loginTokens = loginTokens;
+    return client;
   }
 
   @Override
@@ -168,11 +180,36 @@ public final class HttpAccountClient implements AccountClient {
   private <T> T sendRequest(
       String method, String path, @Nullable Credential credential, Function<byte[], T> parser)
       throws IOException {
+    LoginTokens tokens = loginTokens;
+    if (tokens == null) {
+      return sendAttempt(method, path, credential, null, parser);
+    }
+    String token = tokens.fetchToken(false);
+    try {
+      return sendAttempt(method, path, credential, token, parser);
+    } catch (AccessRefusedException e) {
+      String newToken = e.isLoginRejected() ? tokens.fetchToken(true) : token;
+      if (newToken.equals(token)) {
+        throw e;
+      }
+      return sendAttempt(method, path, credential, newToken, parser);
+    }
+  }
 
+  private <T> T sendAttempt(
+      String method,
+      String path,
+      @Nullable Credential credential,
+      @Nullable String loginToken,
+      Function<byte[], T> parser)
+      throws IOException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(getBaseUri() + path.substring(1)));
     if (credential != null) {
       request.header("Authorization", "Bearer " + credential.toText());
+    }
+    if (loginToken != null) {
+      request.header(ServiceRequests.LOGIN_HEADER, loginToken);
     }
     String prefix = "account service " + Urls.formatOrigin(serviceUri) + ": ";
     HttpResponse<byte[]> response;
@@ -189,6 +226,9 @@ public final class HttpAccountClient implements AccountClient {
     int status = response.statusCode();
     if (status != 200) {
       String message = describeError(response);
+      if (ServiceRequests.hasErrorCode(response.body(), ServiceRequests.LOGIN_REJECTED_CODE)) {
+        throw new AccessRefusedException(prefix + message, true);
+      }
       boolean isStale = response.headers().firstValue(ServiceRequests.STALE_HEADER).isPresent();
       throw switch (status) {
         // A request for a credential needs none, so another credential would not help.

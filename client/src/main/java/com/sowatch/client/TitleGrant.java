@@ -50,6 +50,9 @@ final class TitleGrant extends RenewalTask {
   /** The interval of checks while only servers contradict an account service's withdrawal. */
   private static final int DISPUTED_CHECK_INTERVAL_MS = 15_000;
 
+  /** The time to get a new peer id, if a revoked subject only has the same hash as this one. */
+  private static final int REVOCATION_DELAY_MS = 15_000;
+
   private static final int MIN_REQUEST_SPACING_MS = 5_000;
   private static final int URGENT_REQUEST_SPACING_MS = 2_000;
 
@@ -63,8 +66,14 @@ final class TitleGrant extends RenewalTask {
   private volatile AccessPass pass;
   private volatile boolean isWithdrawn;
 
-  /** The message of the account service's refusal, until a renewal succeeds. */
-  private volatile @Nullable String refusal;
+  /** The account service's refusal, until a renewal succeeds. */
+  private volatile @Nullable AccessRefusedException refusal;
+
+  /** Whether a tracker's refusal of the subject binds, whatever the account service says. */
+  private volatile boolean isRevoked;
+
+  /** When it does, unless a tracker accepts the viewer first or its peer id changes. */
+  private long revocationMs = Long.MAX_VALUE;
 
   private Runnable descriptorListener = () -> {};
   private Runnable denialListener = () -> {};
@@ -190,6 +199,9 @@ final class TitleGrant extends RenewalTask {
     } else if (reason == RefusalReason.TITLE_WITHDRAWN) {
       recordWithdrawal();
     } else if (reason == RefusalReason.NOT_GRANTED) {
+      if (Objects.requireNonNull(reply.refusal()).marksRevocation() && !reply.isCatalogueStale()) {
+        revocationMs = Math.min(revocationMs, nowMs + REVOCATION_DELAY_MS);
+      }
       requestRenewal();
     } else if (reason != RefusalReason.NOT_LEADER
         && reason != RefusalReason.NO_QUORUM
@@ -199,7 +211,13 @@ final class TitleGrant extends RenewalTask {
       checkedMs = nowMs;
       confirmedMs = reply.sequence() >= sentSequence ? sentMs : confirmedMs;
       staleWithdrawalMs = Long.MAX_VALUE;
+      clearRevocation();
     }
+  }
+
+  private void clearRevocation() {
+    revocationMs = Long.MAX_VALUE;
+    isRevoked = false;
   }
 
   /** Handles a withdrawal from no later than {@code withdrawnMs}, which may have been undone. */
@@ -218,7 +236,11 @@ final class TitleGrant extends RenewalTask {
     limitBackoff(MIN_REQUEST_SPACING_MS);
   }
 
-  private void enforceStaleWithdrawal(long nowMs) {
+  private void enforceDeadlines(long nowMs) {
+    if (nowMs >= revocationMs && !isRevoked) {
+      isRevoked = true;
+      denialListener.run();
+    }
     if (nowMs >= staleWithdrawalMs) {
       recordWithdrawal();
     }
@@ -240,9 +262,13 @@ final class TitleGrant extends RenewalTask {
   }
 
   private synchronized void recordRefusal(AccessRefusedException exception) {
+    // The identity provider may be down, so a rejected login leaves the current pass in use.
+    if (exception.isLoginRejected() && clockMs.getAsLong() < expiryMs) {
+      return;
+    }
     boolean isNew = refusal == null;
     dueMs = Long.MIN_VALUE;
-    refusal = Urls.redactUrls(String.valueOf(exception.getMessage()));
+    refusal = exception;
     if (isNew) {
       denialListener.run();
     }
@@ -254,15 +280,20 @@ final class TitleGrant extends RenewalTask {
 
   /** Returns whether {@link #checkAccess} would throw. */
   boolean isDenied() {
-    return isWithdrawn || refusal != null;
+    return isWithdrawn || isRevoked || refusal != null;
   }
 
   void checkAccess() throws TitleWithdrawnException, AccessRefusedException {
     checkNotWithdrawn();
-    String message = refusal;
-    if (message != null) {
+    AccessRefusedException cause = refusal;
+    if (cause != null || isRevoked) {
+      String reason =
+          cause == null
+              ? "the trackers say that this user is revoked"
+              : Urls.redactUrls(String.valueOf(cause.getMessage()));
       throw new AccessRefusedException(
-          "access to title \"" + descriptor.name() + "\" is refused: " + message);
+          "access to title \"" + descriptor.name() + "\" is refused: " + reason,
+          cause != null && cause.isLoginRejected());
     }
   }
 
@@ -277,7 +308,7 @@ final class TitleGrant extends RenewalTask {
     long startNs = System.nanoTime();
     while (!isClosed()) {
       long nowMs = clockMs.getAsLong();
-      enforceStaleWithdrawal(nowMs);
+      enforceDeadlines(nowMs);
       checkAccess();
       detectGap(nowMs);
       if (nowMs < expiryMs && nowMs >= holdEndMs) {
@@ -306,7 +337,7 @@ final class TitleGrant extends RenewalTask {
   @Override
   synchronized long getDueMs() {
     long nowMs = clockMs.getAsLong();
-    enforceStaleWithdrawal(nowMs);
+    enforceDeadlines(nowMs);
     detectGap(nowMs);
     return Math.min(dueMs, checkedMs + checkIntervalMs);
   }
@@ -418,7 +449,11 @@ final class TitleGrant extends RenewalTask {
       throw new IOException("the descriptor of title " + descriptor.title().id() + " has changed");
     }
     synchronized (this) {
-      pass = parsePass(renewed);
+      AccessPass renewedPass = parsePass(renewed);
+      if (renewedPass.viewerId() != pass.viewerId()) {
+        clearRevocation();
+      }
+      pass = renewedPass;
       descriptor = renewed;
       isRenewed = true;
       lastFailure = null;

@@ -80,6 +80,21 @@ class AccessRefusalTest extends ViewerFixture {
   }
 
   @Test
+  void rejectedLoginKeepsTheGrantUntilThePassExpires() throws IOException {
+    OpenTitle title = startProxiedViewerWithTitle();
+    refusalBody = "{\"error\": \"expired\", \"code\": \"login_rejected\"}";
+    refuseRequests(401, "/v1/");
+
+    assertThatThrownBy(title.getGrant()::renew).isInstanceOf(AccessRefusedException.class);
+    assertThat(readFirstByte(title.openChannel())).isEqualTo(content[0]);
+
+    suspendedMs.addAndGet(validitySeconds * 1_000L);
+    assertThatThrownBy(() -> readFirstByte(title.openChannel()))
+        .isInstanceOfSatisfying(
+            AccessRefusedException.class, e -> assertThat(e.isLoginRejected()).isTrue());
+  }
+
+  @Test
   void rejectionThatANewCredentialResolvesIsNoRefusal() throws IOException {
     OpenTitle title = startProxiedViewerWithTitle();
     rejectedCredential = credentials.get(0);

@@ -117,6 +117,22 @@ class ViewerAccessTest extends ViewerFixture {
   }
 
   @Test
+  void trackersRevocationBindsDespiteRenewalsUntilATrackerAcceptsTheViewer() throws Exception {
+    startServer(Behavior.HONEST);
+    TitleGrant grant = startViewer().openTitle("title").getGrant();
+
+    grant.recordReply(createReply(Refusal.createRevocation(2_000)));
+    grant.renew();
+    suspendedMs.addAndGet(16_000);
+
+    await()
+        .untilAsserted(() ->
+            assertThatThrownBy(grant::checkAccess).isInstanceOf(AccessRefusedException.class));
+    grant.recordReply(createRefusal(RefusalReason.NO_SOURCE));
+    assertThat(grant.isDenied()).isFalse();
+  }
+
+  @Test
   void currentTrackerOverrulesTheWithdrawalOfAStaleOne() throws Exception {
     OpenTitle title = openWithStaleWithdrawal();
 

@@ -14,6 +14,7 @@ import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.ViewerIds;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -313,6 +314,23 @@ class ShardAnswerTest {
   }
 
   @Test
+  void idsOfOneSubjectCountAsOneAccuser() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    for (int device = 1; device <= 5; device++) {
+      reportCorruption(ViewerIds.MIN_SUBJECT_ID + device, peerId);
+      assertThat(fixture.findSourceId(0, 5)).as("neither banned nor backed off").isEqualTo(peerId);
+      fixture.advanceTime(40_000);
+      fixture.electLeader();
+      fixture.advanceTime(40_000);
+    }
+
+    reportCorruption(ViewerIds.MIN_SUBJECT_ID + (1L << ViewerIds.DEVICE_BITS), peerId);
+
+    fixture.advanceTime(60_000);
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+  }
+
+  @Test
   void accusersInDifferentTermsBanAPeer() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
     for (int i = 0; i < 2; i++) {
@@ -429,6 +447,12 @@ class ShardAnswerTest {
                 .getFirst()
                 .isDrained())
         .isTrue();
+  }
+
+  private void reportCorruption(long viewerId, long peerId) {
+    var viewer = new ScriptedClient(fixture, viewerId, Role.VIEWER, 0);
+    assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.JOIN, 5))).contains(peerId);
+    viewer.reportFailure(peerId, FailureKind.CORRUPT, 5);
   }
 
   private ScriptedClient joinViewer() {

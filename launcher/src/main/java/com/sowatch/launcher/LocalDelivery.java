@@ -58,6 +58,8 @@ public final class LocalDelivery {
             AccountConfig.ForwardedHeader.X_FORWARDED_FOR,
             false,
             true,
+            null,
+            false,
             List.of(),
             null);
     accountService = startRole(AccountConfig.ROLE, "account", config);

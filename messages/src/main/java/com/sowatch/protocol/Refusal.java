@@ -4,9 +4,11 @@ package com.sowatch.protocol;
  * An explicit refusal.
  *
  * @param stamp the stamp to echo for {@link RefusalReason#ECHO_REQUIRED}; it carries the age and
- *     version of a withdrawal, and is otherwise {@link Stamp#NONE}
+ *     version of a withdrawal, marks a revocation, and is otherwise {@link Stamp#NONE}
  */
 public record Refusal(RefusalReason reason, int retryAfterMs, Stamp stamp) {
+  private static final long REVOCATION_COOKIE = 1;
+
   public Refusal {
     Arguments.checkRange("retryAfterMs", retryAfterMs, 0, 65_535);
   }
@@ -22,5 +24,15 @@ public record Refusal(RefusalReason reason, int retryAfterMs, Stamp stamp) {
   public static Refusal createWithdrawal(int retryAfterMs, long ageMs, long stateVersion) {
     return new Refusal(
         RefusalReason.TITLE_WITHDRAWN, retryAfterMs, new Stamp(0, ageMs, stateVersion));
+  }
+
+  /** Refuses a revoked subject. A client that ignores the stamp asks the account service. */
+  public static Refusal createRevocation(int retryAfterMs) {
+    return new Refusal(RefusalReason.NOT_GRANTED, retryAfterMs, new Stamp(0, 0, REVOCATION_COOKIE));
+  }
+
+  /** Not named like a getter, which the JSON form would include. */
+  public boolean marksRevocation() {
+    return reason == RefusalReason.NOT_GRANTED && stamp.cookie() == REVOCATION_COOKIE;
   }
 }

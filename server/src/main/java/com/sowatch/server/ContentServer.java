@@ -14,6 +14,7 @@ import com.sowatch.protocol.auth.Credential;
 import com.sowatch.server.catalogue.CatalogueFile;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.server.catalogue.OriginDownload;
+import com.sowatch.server.catalogue.RevocationFollower;
 import com.sowatch.server.catalogue.TitleSynchronizer;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.server.content.TitleCopier;
@@ -112,6 +113,8 @@ public final class ContentServer implements AutoCloseable {
     long serverId = credential.readValue().token().peerId();
     Path catalogueFile = CatalogueFile.resolvePath(config.contentDirectory(), serverId);
     catalogue = resources.push(new CatalogueFollower(admin, "server-" + serverId, catalogueFile));
+    admission.setRevokedSubjects(
+        resources.push(RevocationFollower.start(admin, catalogueFile))::getSubjects);
     catalogue.startPolling(FIRST_POLL_TIMEOUT);
     content = new ContentDirectory(config.contentDirectory(), verifier, this::findDigest);
     scanner = resources.push(new ContentScanner(content));

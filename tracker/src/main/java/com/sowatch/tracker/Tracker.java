@@ -24,6 +24,7 @@ import com.sowatch.tracker.admin.MonitoringRoutes;
 import com.sowatch.tracker.admin.NodeWarnings;
 import com.sowatch.tracker.admin.OriginHealth;
 import com.sowatch.tracker.admin.PolicyRoutes;
+import com.sowatch.tracker.admin.RevocationRoutes;
 import com.sowatch.tracker.admin.TitleRoutes;
 import com.sowatch.tracker.admin.TrafficRecorder;
 import com.sowatch.tracker.control.CatalogueMaintenance;
@@ -172,6 +173,7 @@ public final class Tracker implements AutoCloseable {
     addPart(new RepeatingTask("followers", FollowerRegistry.SAVE_INTERVAL, followers::savePolls))
         .start();
     JoinRateRoutes.addRoutes(http, plane, dataPlane);
+    RevocationRoutes.addRoutes(http, config.clusterId(), plane.getStore(), keys::getKeyRing);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
     FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane, maps::getTopology));
     var warnings = new NodeWarnings(plane, config.shardCount(), readCertificateExpiries());

@@ -45,6 +45,7 @@ public final class WatchCommand implements Callable<Integer> {
   URI accountUri = URI.create("");
 
   @Mixin final TrustOptions trust = new TrustOptions();
+  @Mixin final LoginOptions login = new LoginOptions();
 
   @Option(
       names = "--origin-trust-file",
@@ -109,10 +110,10 @@ public final class WatchCommand implements Callable<Integer> {
     HttpClient httpClient =
         HttpClient.newBuilder().sslContext(ClientTls.createContext(trust.getFile())).build();
     preloader.awaitLibraries();
+    var account = new HttpAccountClient(accountUri, httpClient).setFirstTitle(titleName);
+    login.createProvider().ifPresent(account::setLoginTokenProvider);
     ViewerBuilder builder =
-        Viewer.createBuilder(
-                new HttpAccountClient(accountUri, httpClient).setFirstTitle(titleName),
-                stateDirectory)
+        Viewer.createBuilder(account, stateDirectory)
             .setUploadPort(uploadPort)
             .setSlotCount(slotCount)
             .setCacheBytes(cacheMegabytes * 1_000_000L);

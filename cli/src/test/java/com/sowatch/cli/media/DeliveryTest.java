@@ -347,6 +347,8 @@ class DeliveryTest {
             AccountConfig.ForwardedHeader.X_FORWARDED_FOR,
             true,
             false,
+            null,
+            false,
             List.of(),
             null);
     try (AccountService service = AccountService.start(config);

@@ -119,6 +119,7 @@ class OpenApiTest {
     callTitleRoutes();
     callOriginRoutes();
     callPolicyRoutes();
+    callRevocationRoutes();
     callClusterRoutes();
 
     SoftAssertions.assertSoftly(softly -> {
@@ -335,6 +336,13 @@ class OpenApiTest {
         callRoutes(method + " /v1/policy/" + lever, "GET /v1/policy");
       }
     }
+  }
+
+  private void callRevocationRoutes() throws Exception {
+    callRoutes("PUT /v1/revocations/subjects/alice", "GET /v1/revocations");
+    callRoute(
+        "POST /v1/revocations/polls", "{'version':'','is_stored':false,'missing_revocations':[]}");
+    callRoutes("DELETE /v1/revocations/subjects/alice");
   }
 
   private void callClusterRoutes() throws Exception {

@@ -10,6 +10,7 @@ import com.sowatch.core.member.MemberLayout;
 import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.ViewerIds;
 
 /** Each member's part in relayed paths. Nothing here is logged: each exchange restates it. */
 public final class Relays {
@@ -69,7 +70,8 @@ public final class Relays {
 
   public void recordFailure(int relay, long viewerId, long nowMs) {
     Failures failures = failuresByRelay.getOrAdd(relay, Failures::new);
-    if (viewerId != failures.lastViewerId && ++failures.count >= MAX_FAILURE_COUNT) {
+    if (!ViewerIds.haveSameSubject(viewerId, failures.lastViewerId)
+        && ++failures.count >= MAX_FAILURE_COUNT) {
       failures.suspendedUntilMs = nowMs + SUSPENSION_MS;
     }
     failures.lastViewerId = viewerId;

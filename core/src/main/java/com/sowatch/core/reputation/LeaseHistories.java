@@ -11,6 +11,7 @@ import com.sowatch.core.member.Members;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Hashing;
+import com.sowatch.protocol.ViewerIds;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 
@@ -158,7 +159,7 @@ public final class LeaseHistories {
    * Successes in between do not excuse the peer.
    */
   public boolean recordCorruption(int peer, int reporter, boolean isLeaseProven) {
-    int hash = hashViewer(reporter);
+    int hash = hashReporter(peer, reporter);
     int provenHash = getReporterHash(peer);
     if ((isLeaseProven && provenHash != NO_REPORTER && provenHash != hash)
         || IntStream.concat(streamReporterHashes(peer), IntStream.of(hash)).distinct().count()
@@ -259,8 +260,20 @@ public final class LeaseHistories {
     rows.set(peer, WORDS, index / 2, rows.get(peer, WORDS, index / 2) ^ change);
   }
 
-  /** Never {@link #NO_REPORTER}. */
+  /** Reports count by subject. An earlier release stored the hash of the reporter's own id. */
+  private int hashReporter(int peer, int reporter) {
+    int viewerHash = hashViewer(reporter);
+    return streamReporterHashes(peer).anyMatch(hash -> hash == viewerHash)
+        ? viewerHash
+        : hashId(ViewerIds.getSubjectKey(members.getPeerId(reporter)));
+  }
+
   private int hashViewer(int viewer) {
-    return (int) Hashing.mixBits(members.getPeerId(viewer)) | 1;
+    return hashId(members.getPeerId(viewer));
+  }
+
+  /** Never {@link #NO_REPORTER}. */
+  private static int hashId(long id) {
+    return (int) Hashing.mixBits(id) | 1;
   }
 }

@@ -2,12 +2,13 @@ package com.sowatch.core.reputation;
 
 import static com.sowatch.core.flat.Rows.NEVER;
 
+import com.sowatch.protocol.ViewerIds;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Exponential backoff for a source whose transfers fail. Each step takes a different reporter from
- * the one before, with no success in between, so one viewer cannot take a source out of use.
+ * the one before, with no success in between, so one subject cannot take a source out of use.
  */
 public final class Reputation {
   public static final int ENCODED_BYTES = Byte.BYTES + Long.BYTES + Integer.BYTES;
@@ -21,7 +22,9 @@ public final class Reputation {
 
   public void recordFailure(long reporterId, long nowMs) {
     // Reports during a backoff are about the leases from before it.
-    if (lastReporterId != null && lastReporterId != reporterId && !isBackedOff(nowMs)) {
+    if (lastReporterId != null
+        && !ViewerIds.haveSameSubject(lastReporterId, reporterId)
+        && !isBackedOff(nowMs)) {
       backedOffUntilMs =
           nowMs + ((long) INITIAL_BACKOFF_MS << Math.min(backoffCount++, MAX_DOUBLING_COUNT));
     }

@@ -18,6 +18,12 @@ public final class ServiceRequests {
   /** Marks the response of an account service whose catalogue no tracker has confirmed recently. */
   public static final String STALE_HEADER = "Sowatch-Stale";
 
+  /** Carries the user's JWT to an account service. */
+  public static final String LOGIN_HEADER = "Sowatch-Login";
+
+  /** The {@code code} of a 401 that another login token may resolve. */
+  public static final String LOGIN_REJECTED_CODE = "login_rejected";
+
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("localhost|127(\\.[0-9]{1,3}){3}|\\[[0:]+:1]");
 
@@ -48,6 +54,15 @@ public final class ServiceRequests {
           : document.path("error").asString(new String(body, UTF_8));
     } catch (JacksonException e) {
       return statusText;
+    }
+  }
+
+  /** Returns whether {@code body} is an error with {@code code}. */
+  public static boolean hasErrorCode(byte[] body, String code) {
+    try {
+      return JsonMapper.shared().readTree(body).path("code").asString("").equals(code);
+    } catch (JacksonException e) {
+      return false;
     }
   }
 

@@ -26,10 +26,14 @@ import org.jspecify.annotations.Nullable;
  *     several services may share a host; set it wherever Prometheus runs
  * @param trustedProxies the addresses or prefixes whose {@code forwardedHeader} names the viewer
  * @param grantsCopies grants titles by id alone, which copies inside ISPs need. It is off by
- *     default, since it lets any viewer list and play the catalogue; set it if that is public
+ *     default, since it lets a viewer list and play all titles that it may watch; set it if that is
+ *     public
  * @param includesDescriptors lets a request for a credential get a descriptor too, which saves a
  *     join one round trip; see journal/join-cost.md. It is off by default, since a proxy may
  *     authorize titles by the path of descriptors; set it unless one does
+ * @param login the identity provider whose tokens every viewer needs
+ * @param publicCatalogue allows a service without {@code login} beyond loopback, so that anyone who
+ *     reaches it can watch every title; set it for free content, or behind an authorizing proxy
  * @param originSigning for origins that need signed URLs
  * @param originTrustFile PEM certificates for the checks of origins, instead of the JDK's
  */
@@ -48,6 +52,8 @@ public record AccountConfig(
     @Default("x_forwarded_for") ForwardedHeader forwardedHeader,
     @Default("false") boolean grantsCopies,
     @Default("false") boolean includesDescriptors,
+    @Nullable LoginConfig login,
+    @Default("false") boolean publicCatalogue,
     @Default("[]") List<OriginSigning> originSigning,
     @Nullable Path originTrustFile) {
   public static final String ROLE = "account";
@@ -66,6 +72,18 @@ public record AccountConfig(
                   : "key_ring_file would let this host issue operators' credentials; remove it,")
               + " run `sowatch keys account --key-file cluster.keys --output account.keys` where"
               + " the key ring is, and set account_keys_file to the output");
+    }
+    if (login != null && publicCatalogue) {
+      throw new IllegalArgumentException("login and public_catalogue exclude each other");
+    }
+    if (login == null
+        && !publicCatalogue
+        && !listenAddress.toSocketAddress().getAddress().isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          "login is missing, so anyone who reaches "
+              + listenAddress
+              + " could watch every title; add a login section (see docs/launch.md), or set"
+              + " public_catalogue: true");
     }
     Arguments.checkRange("credentialSeconds", credentialSeconds, 120, 7 * 86_400);
     exchangeUrls.forEach(ExchangeJson::checkUrl);

@@ -48,6 +48,13 @@ final class AccountMetrics {
     metrics.addCertificate("health", healthTls);
   }
 
+  void addJwksGauge(JwksCache jwks) {
+    metrics.addGauge(
+        "jwks_reachable",
+        "1 if the latest fetch of the JWKS succeeded.",
+        () -> jwks.isFailing() ? 0 : 1);
+  }
+
   void addRoute(HttpService service) {
     metrics.addRoute(service);
   }

@@ -29,7 +29,9 @@ import com.sowatch.protocol.io.ServiceRequests;
 import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.server.FollowerHealth;
 import com.sowatch.server.StateDirectory;
+import com.sowatch.server.account.AccessPolicy.Entitlement;
 import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.server.catalogue.RevocationFollower;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.ReloadingSecret;
@@ -48,17 +50,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The process behind {@code sowatch account}. It has no login and no entitlements: every caller
- * gets an identity and may watch every title. It stores only caches, so any number can run.
+ * The process behind {@code sowatch account}. It issues the credentials and descriptors that its
+ * {@link AccessPolicy} allows. It stores only caches, so any number can run.
  */
 public final class AccountService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AccountService.class);
 
   /** How long after its expiry a credential still proves its peer id. */
   private static final Duration RENEWAL_GRACE = Duration.ofDays(30);
-
-  /** Smaller ids are left to servers and operators. */
-  private static final long MIN_VIEWER_ID = 1L << 32;
 
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(2);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
@@ -68,6 +67,7 @@ public final class AccountService implements AutoCloseable {
   private final ReloadingSecret<AccountKeys> keys;
   private final AdminClient admin;
   private final ViewerAuthenticator authenticator;
+  private final AccessPolicy access;
   private final CatalogueFollower catalogue;
   private final LocationCache locations;
   private final WithdrawalProbe withdrawalProbe;
@@ -76,7 +76,6 @@ public final class AccountService implements AutoCloseable {
   private final JoinLimiter joinLimiter = new JoinLimiter(1);
   private final TrustedProxies proxies;
   private final HttpService http;
-  private final SecureRandom random = new SecureRandom();
 
   private AccountService(AccountConfig config, CloseStack resources) throws IOException {
     this.config = config;
@@ -90,9 +89,18 @@ public final class AccountService implements AutoCloseable {
     catalogue =
         resources.push(
             new CatalogueFollower(admin, findFollowerId(), resolveStateFile("catalogue")));
+    var revocations =
+        resources.push(RevocationFollower.start(admin, resolveStateFile("catalogue")));
+    LoginConfig login = config.login();
+    JwksCache jwks =
+        login == null ? null : resources.push(JwksCache.start(login, resolveStateFile("jwks")));
+    access =
+        login == null || jwks == null
+            ? new PublicAccessPolicy(revocations::getSubjects)
+            : new LoginAccessPolicy(login, jwks, revocations::getSubjects, admin.getClock());
     catalogue.disableResigningSpread();
     catalogue.startPolling(Duration.ZERO);
-    int serviceId = random.nextInt();
+    int serviceId = new SecureRandom().nextInt();
     joinRates =
         new JoinRateCache(
             () ->
@@ -112,7 +120,8 @@ public final class AccountService implements AutoCloseable {
                 admin,
                 catalogue,
                 locations,
-                () -> keys.readValue().getAccessKeys()));
+                () -> keys.readValue().getAccessKeys(),
+                revocations::getSubjects));
     withdrawalProbe =
         resources.push(new WithdrawalProbe(this::issueOwnPass, MonotonicClock::readMs));
     http =
@@ -120,6 +129,9 @@ public final class AccountService implements AutoCloseable {
             new HttpService(config.listenAddress().toSocketAddress(), config.tls(), _ -> null));
     var metrics =
         new AccountMetrics(trackers, admin.getClock(), catalogue, config.tls(), config.healthTls());
+    if (jwks != null) {
+      metrics.addJwksGauge(jwks);
+    }
     http.addRoute(
         "POST",
         "/v1/credentials",
@@ -211,16 +223,19 @@ public final class AccountService implements AutoCloseable {
     if (!catalogue.isCurrent()) {
       markStale(call); // This service may have missed a key rotation.
     }
-    long peerId =
-        previous != null ? previous.peerId() : random.nextLong(MIN_VIEWER_ID, Long.MAX_VALUE);
+    Entitlement entitlement = access.authorizeCredential(call, previous);
     Instant expiry = now.plusSeconds(config.credentialSeconds());
-    Credential credential = keys.readValue().issueCredential(Role.VIEWER, peerId, expiry, attested);
+    Credential credential =
+        keys.readValue().issueCredential(Role.VIEWER, entitlement.peerId(), expiry, attested);
     var grant = new CredentialGrant(credential, config.credentialSeconds());
-    sendSecret(call, new JoinGrant(grant, findFirstDescriptor(call, credential.token())).toJson());
+    sendSecret(
+        call,
+        new JoinGrant(grant, findFirstDescriptor(call, credential.token(), entitlement)).toJson());
   }
 
   /** Leaves every error, wait and doubt to the request for the descriptor that then follows. */
-  private @Nullable TitleDescriptor findFirstDescriptor(HttpCall call, Token viewer)
+  private @Nullable TitleDescriptor findFirstDescriptor(
+      HttpCall call, Token viewer, Entitlement entitlement)
       throws IOException, InterruptedException {
     if (!config.includesDescriptors()
         || call.getQueryParameter("title") == null
@@ -231,7 +246,7 @@ public final class AccountService implements AutoCloseable {
       String name = findTitleName(call);
       var title = new TitleSelector(name, parseTitleId(call));
       return locations.isCached(title) && findStoppedRecord(title) == null
-          ? createDescriptor(call, name, viewer)
+          ? createDescriptor(call, name, viewer, entitlement)
           : null;
     } catch (HttpError _) {
       return null;
@@ -247,11 +262,14 @@ public final class AccountService implements AutoCloseable {
       call.setResponseHeader("WWW-Authenticate", "Bearer");
       throw new HttpError(401, "an unexpired viewer credential is required");
     }
-    sendSecret(call, createDescriptor(call, findTitleName(call), viewer).toJson());
+    Entitlement entitlement = access.authorizeDescriptor(call, viewer);
+    sendSecret(call, createDescriptor(call, findTitleName(call), viewer, entitlement).toJson());
   }
 
-  private TitleDescriptor createDescriptor(HttpCall call, String name, Token viewer)
+  private TitleDescriptor createDescriptor(
+      HttpCall call, String name, Token viewer, Entitlement entitlement)
       throws IOException, InterruptedException {
+    entitlement.checkTitle(name);
     Endpoint attested = viewer.attestedAddress();
     InetAddress address =
         attested != null
@@ -260,6 +278,7 @@ public final class AccountService implements AutoCloseable {
                 call.getRemoteAddress().getAddress(), call::findRequestHeader);
     TitleLocation location = locateTitle(call, name, address);
     CatalogueEntry entry = location.entry();
+    entitlement.checkTitle(entry.name()); // The request's id may be another title's.
     long expiryEpochSecond =
         Math.min(
             viewer.expiryEpochSecond(), readTime().plus(AccessPass.MAX_VALIDITY).getEpochSecond());

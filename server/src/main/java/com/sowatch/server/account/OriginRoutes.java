@@ -17,6 +17,7 @@ import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.auth.RevokedSubjects;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.OriginAccess;
@@ -75,6 +76,7 @@ final class OriginRoutes implements AutoCloseable {
   private final CatalogueFollower catalogue;
   private final LocationCache locations;
   private final Supplier<AccessKeys> keys;
+  private final Supplier<RevokedSubjects> revokedSubjects;
   private final MetadataCache metadata;
   private final OriginSigner signer;
   private final OriginMonitor monitor;
@@ -93,12 +95,14 @@ final class OriginRoutes implements AutoCloseable {
       AdminClient admin,
       CatalogueFollower catalogue,
       LocationCache locations,
-      Supplier<AccessKeys> keys)
+      Supplier<AccessKeys> keys,
+      Supplier<RevokedSubjects> revokedSubjects)
       throws IOException {
     this.admin = admin;
     this.catalogue = catalogue;
     this.locations = locations;
     this.keys = keys;
+    this.revokedSubjects = revokedSubjects;
     metadata = new MetadataCache(admin);
     signer = new OriginSigner(config.originSigning());
     monitor =
@@ -178,15 +182,18 @@ final class OriginRoutes implements AutoCloseable {
       throw new HttpError(400, "id is not a title id");
     }
     int titleId = Integer.parseInt(call.getPathParameter("id"));
-    ContentTag tag;
+    AccessKeys.Grant grant;
     try {
-      tag = keys.get().verifyPass(pass, titleId, admin.getClock().instant()).contentTag();
+      grant = keys.get().verifyPass(pass, titleId, admin.getClock().instant());
     } catch (RejectedException e) {
       call.setResponseHeader("WWW-Authenticate", PieceProtocol.PASS_PREFIX.strip());
       throw new HttpError(401, "the title's access pass is required: " + e.getMessage());
     }
+    if (revokedSubjects.get().containsPeer(grant.viewerId())) {
+      throw new HttpError(403, "the access pass is of a revoked subject");
+    }
     Predicate<CatalogueEntry> isGranted =
-        entry -> ContentTag.fromDigest(entry.manifestDigest()).equals(tag);
+        entry -> ContentTag.fromDigest(entry.manifestDigest()).equals(grant.contentTag());
     TitleRecord record = catalogue.getEffectiveRecords().findRecord(titleId, isGranted);
     if (record == null || !record.isAvailable()) {
       catalogue.requestPoll(POLL_TIMEOUT); // It may just have been published, or released again.

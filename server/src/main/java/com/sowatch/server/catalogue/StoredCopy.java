@@ -95,6 +95,11 @@ public final class StoredCopy<T> {
     pendingContent.set(content);
   }
 
+  /** Returns whether the latest content is not durable yet. */
+  boolean hasPendingContent() {
+    return pendingContent.get() != null;
+  }
+
   /** Flushes on a platform thread, so that a hung disk blocks nothing else. Call it regularly. */
   public void startFlush() {
     if (pendingContent.get() != null && isFlushing.compareAndSet(false, true)) {

@@ -10,6 +10,7 @@ import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.RejectionCause;
+import com.sowatch.protocol.auth.RevokedSubjects;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.TicketVerifier;
 import com.sowatch.source.UploadGate;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks each request's ticket or access pass, and puts it through the gate. Thread-safe. */
@@ -45,6 +47,7 @@ public final class UploadAdmission {
   private final LongAdder unauthorizedCount = new LongAdder();
   private volatile @Nullable AccessKeys accessKeys;
   private volatile IntFunction<TitleStatus> statusReader = titleId -> TitleStatus.UNKNOWN;
+  private volatile Supplier<RevokedSubjects> revokedSubjects = () -> RevokedSubjects.NONE;
   private volatile InstantSource clock = InstantSource.system();
   private int peakActiveCount;
   private long ticketedCount;
@@ -70,6 +73,11 @@ public final class UploadAdmission {
   /** Every ticket and pass for an unavailable title is refused. {@code reader} must not block. */
   public void setStatusReader(IntFunction<TitleStatus> reader) {
     statusReader = reader;
+  }
+
+  /** The passes of these subjects are refused. {@code supplier} must not block. */
+  public void setRevokedSubjects(Supplier<RevokedSubjects> supplier) {
+    revokedSubjects = supplier;
   }
 
   /** Sets the clock by which passes expire. */
@@ -142,6 +150,9 @@ public final class UploadAdmission {
       if (keys != null && authorization.startsWith(PieceProtocol.PASS_PREFIX)) {
         String pass = authorization.substring(PieceProtocol.PASS_PREFIX.length());
         AccessKeys.Grant grant = keys.verifyPass(pass, titleId, clock.instant());
+        if (revokedSubjects.get().containsPeer(grant.viewerId())) {
+          throw refuseUnauthorized("the access pass is of a revoked subject");
+        }
         return new Requester(grant.viewerId(), null, grant.contentTag());
       }
     } catch (RejectedException e) {

@@ -42,11 +42,21 @@ public final class NodeWarnings {
   List<String> collectWarnings() throws InterruptedException {
     List<Integer> nodeIds = control.getLayout().getValue().getMemberIds();
     return Stream.concat(
-            Stream.ofNullable(control.getStore().getFeatureVersion().findObstacle()),
+            Stream.concat(
+                Stream.ofNullable(control.getStore().getFeatureVersion().findObstacle()),
+                Stream.ofNullable(describeRestoredRevocations())),
             control.getRpc().callNodes(nodeIds, LIST, true).entrySet().stream()
                 .flatMap(node ->
                     Stream.of(node.getValue()).map(text -> "node " + node.getKey() + ": " + text)))
         .toList();
+  }
+
+  private @Nullable String describeRestoredRevocations() {
+    int count = control.getStore().getRevocations().getStatus().restoredSubjects().size();
+    return count == 0
+        ? null
+        : "the trackers had lost the revocations of %d subjects, which are in force again; see `sowatch subject list`, and repeat or undo each"
+            .formatted(count);
   }
 
   private List<String> listLocalWarnings() {

@@ -35,6 +35,7 @@ public final class ControlStore implements AutoCloseable {
 
   private final ControlTable copy = new ControlTable();
   private final CatalogueIndex catalogueIndex = new CatalogueIndex(copy);
+  private final Revocations revocations = new Revocations(this);
   private final TableFile file;
   private final NodeRpc rpc;
   private final ColdStartDetector coldStartDetector;
@@ -252,6 +253,10 @@ public final class ControlStore implements AutoCloseable {
 
   ControlServer getServer() {
     return server;
+  }
+
+  public Revocations getRevocations() {
+    return revocations;
   }
 
   CatalogueIndex getCatalogueIndex() {

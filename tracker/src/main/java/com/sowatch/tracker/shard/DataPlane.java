@@ -14,6 +14,7 @@ import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.RevokedSubjects;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.replication.Messenger;
 import com.sowatch.replication.Replica;
@@ -177,6 +178,11 @@ public final class DataPlane implements AutoCloseable {
   /** Sets the tag of each registered title, by id. Passes for other content are refused. */
   public void setContentTags(Map<Integer, ContentTag> tagsByTitleId) {
     node.contentTags = tagsByTitleId;
+  }
+
+  /** Every exchange of these subjects' viewers is refused. */
+  public void setRevokedSubjects(RevokedSubjects subjects) {
+    node.revokedSubjects = subjects;
   }
 
   public void setKeyRing(KeyRing keyRing) {

@@ -3,11 +3,13 @@ package com.sowatch.tracker.shard;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.PassSigner;
 import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ final class GrantChecker {
   private static final int RETRY_MS = 2_000;
 
   private static final Refusal NOT_GRANTED = new Refusal(RefusalReason.NOT_GRANTED, RETRY_MS);
+  private static final Refusal REVOKED = Refusal.createRevocation(RETRY_MS);
 
   private final PassSigner signer;
 
@@ -34,6 +37,10 @@ final class GrantChecker {
    */
   @Nullable Refusal findRefusal(
       AuthorizedExchange request, ClientSender sender, NodeState node, long nowEpochSecond) {
+    Token token = request.getCredential().token();
+    if (node.revokedSubjects.containsPeer(token.peerId()) && token.role() == Role.VIEWER) {
+      return REVOKED;
+    }
     AccessPass pass = request.getAccessPass();
     // An id that this catalogue lacks is served, since its sources compare the ticket's tag.
     ContentTag registeredTag = pass == null ? null : node.contentTags.get(pass.titleId());
@@ -48,7 +55,7 @@ final class GrantChecker {
     if (demand == null) {
       return null;
     }
-    if (pass == null || pass.viewerId() != request.getCredential().token().peerId()) {
+    if (pass == null || pass.viewerId() != token.peerId()) {
       return NOT_GRANTED;
     }
     if (sender.hasVerifiedPass(pass)) {

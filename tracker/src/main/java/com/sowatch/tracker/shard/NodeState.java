@@ -9,6 +9,7 @@ import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.RevokedSubjects;
 import com.sowatch.replication.SchedulingDelay;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.util.List;
@@ -27,6 +28,7 @@ final class NodeState {
   final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   volatile KeyRing keyRing;
   volatile TitleStateLog titleStates = new TitleStateLog(List.of());
+  volatile RevokedSubjects revokedSubjects = RevokedSubjects.NONE;
   volatile Map<Integer, ContentTag> contentTags = Map.of();
   volatile Map<Integer, List<Endpoint>> endpointsByNodeId = Map.of();
 

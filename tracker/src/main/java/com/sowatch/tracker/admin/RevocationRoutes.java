@@ -1,0 +1,59 @@
+package com.sowatch.tracker.admin;
+
+import com.sowatch.admin.Revocation;
+import com.sowatch.admin.RevocationPoll;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpService;
+import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.tracker.control.ControlStore;
+import com.sowatch.tracker.control.Revocations;
+import java.util.function.Supplier;
+
+/** The operator's revocations of subjects, and the polls by which followers learn of them. */
+public final class RevocationRoutes {
+  private static final String SUBJECT_PATH = "/v1/revocations/subjects/{subject}";
+
+  private RevocationRoutes() {}
+
+  public static void addRoutes(
+      HttpService http, String clusterId, ControlStore store, Supplier<KeyRing> keyRing) {
+    Revocations revocations = store.getRevocations();
+    Routes.addReadRoute(
+        http, "/v1/revocations", Access.OPERATOR, store, _ -> revocations.getStatus());
+    Routes.addWriteRoute(
+        http,
+        "PUT",
+        SUBJECT_PATH,
+        store,
+        (call, guard) -> {
+          revocations.revokeSubject(guard, parseSubject(call));
+          return revocations.getStatus();
+        });
+    Routes.addWriteRoute(
+        http,
+        "DELETE",
+        SUBJECT_PATH,
+        store,
+        (call, guard) -> {
+          revocations.undoRevocation(guard, parseSubject(call));
+          return revocations.getStatus();
+        });
+    Routes.addJsonRoute(
+        http,
+        "POST",
+        "/v1/revocations/polls",
+        Access.ACCOUNT,
+        call ->
+            revocations.answerPoll(
+                call.readJson(RevocationPoll.class),
+                new DocumentSigner(keyRing.get(), "revocations of " + clusterId)));
+  }
+
+  private static String parseSubject(HttpCall call) {
+    String subject = call.getPathParameter("subject");
+    Revocation.checkSubject(subject);
+    return subject;
+  }
+}

@@ -1,0 +1,243 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.admin.Revocation;
+import com.sowatch.admin.RevocationPoll;
+import com.sowatch.admin.RevocationStatus;
+import com.sowatch.admin.RevocationUpdate;
+import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.auth.RevokedSubjects;
+import com.sowatch.protocol.io.Json;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The revoked subjects in the control table. An undo leaves a tombstone for each revocation's id.
+ * Followers return every revocation that disappears, so one without a tombstone was lost, and is
+ * put in force again. See journal/login.md. Thread-safe.
+ */
+public final class Revocations {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Revocations.class);
+
+  /** Every follower downloads all revocations after a change. */
+  private static final int MAX_REVOCATION_COUNT = 10_000;
+
+  private static final String HEAD_KEY = "revocations/head";
+  private static final String STORED_SEQUENCE_KEY = "revocations/stored-sequence";
+  private static final String ACTIVE_PREFIX = "revocations/active/";
+  private static final String TOMBSTONE_PREFIX = "revocations/undone/";
+
+  private record Head(long sequence, String writeId) {}
+
+  private record Entry(String id, String subject, boolean isRestored) {}
+
+  private record Snapshot(Head head, List<Entry> entries, RevokedSubjects subjects) {}
+
+  private record SignedList(String version, List<Revocation> revocations) {}
+
+  private final ControlStore store;
+  private volatile Snapshot snapshot =
+      new Snapshot(parseHead(null), List.of(), RevokedSubjects.NONE);
+  private volatile @Nullable SignedList signedList;
+
+  Revocations(ControlStore store) {
+    this.store = store;
+  }
+
+  /** Reads the local copy. */
+  public RevocationStatus getStatus() {
+    Snapshot current = readSnapshot();
+    return new RevocationStatus(
+        listSubjects(current, _ -> true),
+        listSubjects(current, Entry::isRestored),
+        current.head.sequence,
+        parseSequence(store.getValue(STORED_SEQUENCE_KEY)));
+  }
+
+  /** A repetition also acknowledges a restored revocation. */
+  public void revokeSubject(WriteGuard guard, String subject) throws InterruptedException {
+    store.runTransaction(draft -> {
+      if (draft.claimSubject(guard, "revocation/" + subject)) {
+        List<Entry> entries = readEntries(draft);
+        List<Entry> own = selectEntries(entries, subject);
+        if (own.isEmpty() && entries.size() >= MAX_REVOCATION_COUNT) {
+          throw new IllegalArgumentException(
+              MAX_REVOCATION_COUNT
+                  + " subjects are revoked already; undo those that the identity provider has"
+                  + " disabled");
+        }
+        // A new id outlasts any lost undo of the earlier ones.
+        endEntries(draft, own);
+        putEntry(draft, new Entry(UUID.randomUUID().toString(), subject, false));
+        advanceHead(draft);
+      }
+      return true;
+    });
+  }
+
+  /** Ends the revocation of {@code subject}, if it has one. */
+  public void undoRevocation(WriteGuard guard, String subject) throws InterruptedException {
+    store.runTransaction(draft -> {
+      if (draft.claimSubject(guard, "revocation/" + subject)) {
+        List<Entry> own = selectEntries(readEntries(draft), subject);
+        if (!own.isEmpty()) {
+          endEntries(draft, own);
+          advanceHead(draft);
+        }
+      }
+      return true;
+    });
+  }
+
+  /** Restores the lost revocations of {@code poll} before it answers. */
+  public RevocationUpdate answerPoll(RevocationPoll poll, DocumentSigner signer)
+      throws InterruptedException {
+    boolean isCurrent = store.isFollowingLeader();
+    Predicate<Revocation> isAuthentic =
+        each -> signer.isAuthentic(formatRevocation(each.id(), each.subject()), each.signature());
+    List<Revocation> missing = poll.missingRevocations();
+    if (!missing.isEmpty()) {
+      restoreRevocations(missing.stream().filter(isAuthentic).toList());
+    }
+    Snapshot current = readSnapshot();
+    String version = current.head.writeId + "/" + signer.signText("version");
+    boolean isUnchanged = version.equals(poll.version());
+    if (isCurrent && isUnchanged && poll.isStored()) {
+      recordStoredCopy(current.head);
+    }
+    return new RevocationUpdate(
+        version,
+        current.head.sequence,
+        isCurrent,
+        isUnchanged ? null : signEntries(current, version, signer),
+        missing.stream().filter(isAuthentic.negate()).map(Revocation::subject).toList());
+  }
+
+  /** Reads the local copy. */
+  RevokedSubjects getSubjects() {
+    return readSnapshot().subjects;
+  }
+
+  private void restoreRevocations(List<Revocation> missing) throws InterruptedException {
+    // After an ordinary undo, every follower gets here, and needs no transaction.
+    if (missing.stream().allMatch(each -> store.getValue(TOMBSTONE_PREFIX + each.id()) != null)) {
+      return;
+    }
+    store.getFeatureVersion().completeUpgrade();
+    List<Revocation> restored =
+        store.runTransaction(draft -> {
+          List<Revocation> lost =
+              missing.stream()
+                  .filter(each ->
+                      draft.getValue(ACTIVE_PREFIX + each.id()) == null
+                          && draft.getValue(TOMBSTONE_PREFIX + each.id()) == null)
+                  .toList();
+          lost.forEach(each -> putEntry(draft, new Entry(each.id(), each.subject(), true)));
+          if (!lost.isEmpty()) {
+            advanceHead(draft);
+          }
+          return lost;
+        });
+    if (!restored.isEmpty()) {
+      LOGGER.warn(
+          "A follower has returned {} revocations that the trackers had lost", restored.size());
+    }
+  }
+
+  private void recordStoredCopy(Head head) throws InterruptedException {
+    if (parseSequence(store.getValue(STORED_SEQUENCE_KEY)) < head.sequence) {
+      store.runTransaction(draft -> {
+        if (parseSequence(draft.getValue(STORED_SEQUENCE_KEY)) < head.sequence) {
+          draft.putValue(STORED_SEQUENCE_KEY, Long.toString(head.sequence));
+        }
+        return true;
+      });
+    }
+  }
+
+  private List<Revocation> signEntries(Snapshot current, String version, DocumentSigner signer) {
+    SignedList list = signedList;
+    if (list == null || !list.version.equals(version)) {
+      list =
+          new SignedList(
+              version,
+              current.entries.stream()
+                  .map(each ->
+                      new Revocation(
+                          each.id,
+                          each.subject,
+                          signer.signText(formatRevocation(each.id, each.subject))))
+                  .toList());
+      signedList = list;
+    }
+    return list.revocations;
+  }
+
+  private Snapshot readSnapshot() {
+    Snapshot current = snapshot;
+    if (current.head.equals(parseHead(store.getValue(HEAD_KEY)))) {
+      return current;
+    }
+    Head head;
+    List<String> texts;
+    ControlTable table = store.getCopy();
+    synchronized (table) {
+      head = parseHead(store.getValue(HEAD_KEY));
+      texts = List.copyOf(store.getValues(ACTIVE_PREFIX).values());
+    }
+    List<Entry> entries =
+        texts.stream().map(text -> Json.MAPPER.readValue(text, Entry.class)).toList();
+    current =
+        new Snapshot(
+            head, entries, new RevokedSubjects(entries.stream().map(Entry::subject).toList()));
+    snapshot = current;
+    return current;
+  }
+
+  /** Every change writes the head, so reading it makes the transaction depend on all entries. */
+  private List<Entry> readEntries(ControlStore.Draft draft) {
+    var _ = draft.getValue(HEAD_KEY);
+    return readSnapshot().entries;
+  }
+
+  private static List<Entry> selectEntries(List<Entry> entries, String subject) {
+    return entries.stream().filter(each -> each.subject.equals(subject)).toList();
+  }
+
+  private static List<String> listSubjects(Snapshot current, Predicate<Entry> filter) {
+    return current.entries.stream().filter(filter).map(Entry::subject).distinct().sorted().toList();
+  }
+
+  private static void putEntry(ControlStore.Draft draft, Entry entry) {
+    draft.putValue(ACTIVE_PREFIX + entry.id, Json.toText(entry));
+  }
+
+  private static void endEntries(ControlStore.Draft draft, List<Entry> entries) {
+    for (Entry entry : entries) {
+      draft.putValue(ACTIVE_PREFIX + entry.id, null);
+      draft.putValue(TOMBSTONE_PREFIX + entry.id, "");
+    }
+  }
+
+  private static void advanceHead(ControlStore.Draft draft) {
+    long sequence = parseHead(draft.getValue(HEAD_KEY)).sequence + 1;
+    draft.putValue(HEAD_KEY, Json.toText(new Head(sequence, UUID.randomUUID().toString())));
+  }
+
+  private static Head parseHead(@Nullable String text) {
+    return text == null ? new Head(0, "") : Json.MAPPER.readValue(text, Head.class);
+  }
+
+  private static long parseSequence(@Nullable String text) {
+    return Long.parseLong(Objects.requireNonNullElse(text, "0"));
+  }
+
+  /** A subject has no control character. */
+  private static String formatRevocation(String id, String subject) {
+    return id + "\n" + subject;
+  }
+}
