@@ -1,5 +1,6 @@
 package com.sowatch.core.runtime;
 
+import java.util.List;
 import com.sowatch.core.Batch;
 import com.sowatch.core.Sender;
 import com.sowatch.core.ShardPolicy;
@@ -169,6 +170,12 @@ public final class ShardLeader {
 
   void prefetchMembers(long[] peerIds, int count) {
     shard.prefetchMembers(peerIds, count);
+  }
+
+  void prefetchDemands(long[] peerIds, List<Exchange> exchanges) {
+    if (!isEnded) {
+      shard.prefetchDemands(peerIds, exchanges);
+    }
   }
 
   /** The state of a term that has ended may be half changed. */

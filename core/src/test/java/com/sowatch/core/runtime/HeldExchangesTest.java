@@ -63,7 +63,7 @@ class HeldExchangesTest {
     }
 
     @Override
-    public void openDatagram(ReceivedDatagram datagram) {}
+    public void openDatagrams(List<ReceivedDatagram> group) {}
 
     @Override
     public void sendReply(Sender recipient, Reply reply) {

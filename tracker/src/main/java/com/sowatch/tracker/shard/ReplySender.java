@@ -1,5 +1,6 @@
 package com.sowatch.tracker.shard;
 
+import com.sowatch.protocol.X;
 import com.sowatch.core.Sender;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.runtime.ReplyBuffer;
@@ -31,8 +32,12 @@ final class ReplySender {
   private final NodeState node;
   private final ThreadKeys keys;
   private final Deque<ByteBuffer> freeBuffers = new ArrayDeque<>();
+  private final Deque<WaitingReply> waitingReplies = new ArrayDeque<>();
 
-  /** Seals each reply at once, while the cipher still has the key schedule of its request. */
+  /** The sender's own {@code requestLength} changes with its next exchange. */
+  private record WaitingReply(
+      SealedReplies buffer, DatagramSender recipient, Reply reply, int requestLength) {}
+
   private final class SealedReplies implements ReplyBuffer {
     private final List<LocalEndpoint> sources = new ArrayList<>();
     private final List<Runnable> completions = new ArrayList<>();
@@ -47,16 +52,15 @@ final class ReplySender {
       switch ((ClientSender) recipient) {
         case FutureSender sender -> completions.add(() -> sender.completeReply(reply));
         case DatagramSender sender -> {
-          ByteBuffer sealed = sealReply(sender, reply);
-          if (sealed != null) {
-            addRecord(sealed, sender);
-          }
+            waitingReplies.add(new WaitingReply(this, sender, reply, sender.requestLength));
+            if (!X.is(1)) sealWaitingReplies(); //X
         }
       }
     }
 
     @Override
     public void sendReplies() {
+      sealWaitingReplies();
       records.flip();
       for (LocalEndpoint source : sources) {
         var recipient = new Endpoint(records.getLong(), records.getLong(), records.getChar());
@@ -95,12 +99,23 @@ final class ReplySender {
     return new SealedReplies();
   }
 
+  /** Call after each group of datagrams, while the cipher has the key schedules of its requests. */
+  void sealWaitingReplies() {
+    while (!waitingReplies.isEmpty()) {
+      WaitingReply waiting = waitingReplies.removeFirst();
+      ByteBuffer sealed = sealReply(waiting.recipient, waiting.reply, waiting.requestLength);
+      if (sealed != null) {
+        waiting.buffer.addRecord(sealed, waiting.recipient);
+      }
+    }
+  }
+
   void sendReply(ClientSender recipient, Reply shardReply) {
     Reply reply = finishReply(shardReply);
     switch (recipient) {
       case FutureSender sender -> sender.completeReply(reply);
       case DatagramSender sender -> {
-        ByteBuffer sealed = sealReply(sender, reply);
+        ByteBuffer sealed = sealReply(sender, reply, sender.requestLength);
         if (sealed != null) {
           writeDatagram(sealed, sender.destination, sender.getOrigin());
         }
@@ -123,7 +138,7 @@ final class ReplySender {
   }
 
   /** Returns null if the reply exceeds the amplification limit. */
-  private @Nullable ByteBuffer sealReply(DatagramSender recipient, Reply reply) {
+  private @Nullable ByteBuffer sealReply(DatagramSender recipient, Reply reply, int requestLength) {
     RoutingTable routing = node.context.routing;
     Reply addressed =
         routing == null
@@ -131,7 +146,7 @@ final class ReplySender {
             : routing.directory().selectFamily(reply, recipient.getOriginFamily());
     ByteBuffer sealed =
         keys.getCodec().sealReply(recipient.getPeerId(), recipient.getSessionKey(), addressed);
-    if (sealed.remaining() > Datagrams.MAX_AMPLIFICATION * recipient.requestLength) {
+    if (sealed.remaining() > Datagrams.MAX_AMPLIFICATION * requestLength) {
       node.metrics.drops.incrementCount(DropCause.OVERSIZED);
       return null;
     }

@@ -209,8 +209,9 @@ final class ServingThread
   // Called on the thread.
 
   @Override
-  public void openDatagram(SealedRequest request) {
-    dispatcher.dispatchDatagram(request);
+  public void openDatagrams(List<SealedRequest> group) {
+    dispatcher.dispatchDatagrams(group);
+    replies.sealWaitingReplies();
   }
 
   @Override
