@@ -155,8 +155,8 @@ final class TestCluster {
     }
 
     @Override
-    public void openDatagrams(List<TestDatagram> group) {
-      group.forEach(datagram -> runtime.handleExchange(datagram.sender(), datagram.exchange()));
+    public void openDatagram(TestDatagram datagram) {
+      runtime.handleExchange(datagram.sender(), datagram.exchange());
     }
 
     @Override

@@ -326,11 +326,6 @@ final class LeaseSelector {
             || claims.isRerankingDue(lease, nowMs))) {
       return lease;
     }
-    if (purpose == Purpose.REFRESH && leases.isSearchSkipped(lease, ranker.getMapVersion()) && score <= Ranker.COSTLY_SCORE && !claims.isRerankingDue(lease, nowMs)) {
-      leases.countSkippedSearch(lease);
-      leases.setLeadMs(lease, Assignment.DEFAULT_LEAD_MS);
-      return lease;
-    }
     int alternative;
     if (isServer) {
       alternative =
@@ -359,7 +354,6 @@ final class LeaseSelector {
     }
     if (!isServer) {
       broker.setPrice(lease, loss, nowMs);
-      leases.skipSearches(lease, alternative != NONE && !ranker.isCostly(alternative) && !isRelayed(lease) ? 2 : 0, ranker.getMapVersion());
       boolean isScarce =
           !ranker.isCostly(source)
               && (alternative == NONE || ranker.isCostly(alternative))

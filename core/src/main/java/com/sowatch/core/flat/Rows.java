@@ -110,18 +110,6 @@ public final class Rows {
     return sum;
   }
 
-  /** Reads every cache line of the list. */
-  public long touchWholeList(int row, ListColumn column) {
-    long[] elements = getArray(row, column);
-    int offset = getOffset(row, column);
-    int length = getLength(row, column);
-    long sum = length == 0 ? 0 : elements[offset + length - 1];
-    for (int index = 0; index < length; index += CELLS_PER_CACHE_LINE / 2) {
-      sum += elements[offset + index];
-    }
-    return sum;
-  }
-
   /** Reads the list's first element, if it has one. */
   public long touchList(int row, ListColumn column) {
     return getLength(row, column) == 0 ? 0 : getArray(row, column)[getOffset(row, column)];

@@ -82,17 +82,6 @@ public final class UpgradeCandidates {
     storeDemand(index * DEMAND_LENGTH, demand);
   }
 
-  /** Brings this object into the cache. */
-  public int touchTable() {
-    return count;
-  }
-
-  /** Brings the entry into the cache that {@code viewer} may have. */
-  public long touchEntry(int viewer) {
-    int index = rows.get(viewer, INDEX);
-    return index < count ? viewers[index * VIEWER_LENGTH] : 0;
-  }
-
   public void removeViewer(int viewer) {
     int index = findIndex(viewer);
     if (index >= 0) {

@@ -1,7 +1,5 @@
 package com.sowatch.core.index;
 
-import com.sowatch.alto.Topology;
-import com.sowatch.protocol.X;
 import static com.sowatch.core.flat.Rows.NONE;
 
 import com.sowatch.core.flat.IntColumn;
@@ -188,52 +186,6 @@ public final class HolderIndex {
     int count = getRangeCount(holder);
     long position = count == 0 ? 0 : memberRows.get(holder, positions, count - 1);
     return position == 0 ? 0 : nodes.get(getLeaf(position), SPANS, getSlot(position));
-  }
-
-  /** Returns the child of {@code node} that {@code key} belongs to, or none for a leaf. */
-  int findChild(int node, long key) {
-    return selectChild(node, key);
-  }
-
-  /** Brings a leaf's entries into the cache. */
-  long touchEntries(int leaf) {
-    return nodes.touchWholeList(leaf, SPANS) + (X.is(6) ? nodes.touchWholeList(leaf, OWNERS) : 0);
-  }
-
-  /** Brings the costs into the cache by which a search for {@code demand} scores a leaf. */
-  long touchCosts(int leaf, Demand demand, int viewerGroup) {
-    if (nodes.get(leaf, VERSION) != locator.getLocationsVersion()) {
-      return 0;
-    }
-    int count = collectCoveringSlots(leaf, demand.firstPiece(), demand.getEndPiece());
-    long[] spans = nodes.getArray(leaf, SPANS);
-    int offset = nodes.getOffset(leaf, SPANS);
-    Topology topology = locator.getTopology();
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      int group = LeafEntries.getGroup(spans[offset + (int) candidates[i]]);
-      sum += Float.floatToRawIntBits(topology.getCost(group, viewerGroup));
-    }
-    return sum;
-  }
-
-  /** Stores them in {@link #candidates}, and returns their number. */
-  private int collectCoveringSlots(int leaf, int firstPiece, int endPiece) {
-    int size = getSize(leaf);
-    if (size > candidates.length) {
-      candidates = new long[size];
-    }
-    long[] slots = candidates;
-    long[] spans = nodes.getArray(leaf, SPANS);
-    int offset = nodes.getOffset(leaf, SPANS);
-    int count = 0;
-    for (int slot = 0; slot < size; slot++) {
-      long span = spans[offset + slot];
-      slots[count] = slot;
-      // No branch: the processor would mispredict it, and discard the loads that it has started.
-      count += ~((firstPiece - LeafEntries.getStart(span)) | (LeafEntries.getEnd(span) - endPiece)) >>> 31;
-    }
-    return count;
   }
 
   /** Visits the ranges nearest to {@code key} that cover {@code firstPiece} to {@code endPiece}. */

@@ -51,14 +51,6 @@ final class Shortages {
     expiriesMs[index] = nowMs + DURATION_MS;
   }
 
-  int touchTable() {
-    return nextIndex;
-  }
-
-  long touchEntries() {
-    return expiriesMs[0] + expiriesMs[CAPACITY - 1] + pieces[0] + distantWeights[0];
-  }
-
   boolean containsServerShortage(long range, long nowMs) {
     for (int i = 0; i < CAPACITY; i++) {
       if (nowMs < expiriesMs[i]

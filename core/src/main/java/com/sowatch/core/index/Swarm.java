@@ -111,19 +111,6 @@ public final class Swarm {
     recipientCandidates.addViewer(viewer, ispId);
   }
 
-  /** Brings the objects that an exchange reads into the cache. */
-  public int touchParts() {
-    return roots[0]
-        + (upgradeCandidates == null ? 0 : upgradeCandidates.touchTable())
-        + (shortages == null ? 0 : shortages.touchTable());
-  }
-
-  /** The same for what they refer to. */
-  public long touchEntries(int viewer) {
-    return (upgradeCandidates == null ? 0 : upgradeCandidates.touchEntry(viewer))
-        + (shortages == null ? 0 : shortages.touchEntries());
-  }
-
   @Nullable Shortages findShortages() {
     return shortages;
   }

@@ -1,6 +1,5 @@
 package com.sowatch.core.lease;
 
-import com.sowatch.protocol.X;
 import static com.sowatch.core.flat.Rows.NONE;
 
 import com.sowatch.core.flat.FlagColumn;
@@ -51,7 +50,7 @@ public final class Leases {
   private static final IntColumn FIRST_LEASE = MemberLayout.LEASES.addInt(LEASE_BITS);
 
   private static final RowLayout LAYOUT = new RowLayout();
-  private static final RowLayout.Segment SEGMENT = LAYOUT.addSegment(15);
+  private static final RowLayout.Segment SEGMENT = LAYOUT.addSegment(14);
   private static final IntColumn NEXT_LEASE = SEGMENT.addInt(LEASE_BITS);
   private static final IntColumn SOURCE = SEGMENT.addInt(MemberLayout.MEMBER_BITS);
   private static final IntColumn VIEWER = SEGMENT.addInt(MemberLayout.MEMBER_BITS);
@@ -66,9 +65,6 @@ public final class Leases {
 
   /** Spares the other leases a search for a lease on a relay. */
   private static final FlagColumn MAY_HAVE_RELAY = SEGMENT.addFlag();
-
-  private static final IntColumn SKIP_COUNT = SEGMENT.addInt(2);
-  private static final IntColumn SEARCHED_MAP_VERSION = SEGMENT.addInt(8);
 
   private static final IntColumn LEAD_MS = SEGMENT.addInt(32, Assignment.DEFAULT_LEAD_MS);
   private static final LongColumn ID = SEGMENT.addLong();
@@ -309,19 +305,6 @@ public final class Leases {
 
   public int getLeadMs(int lease) {
     return rows.get(lease, LEAD_MS);
-  }
-
-  public boolean isSearchSkipped(int lease, long mapVersion) {
-    return X.is(7) && rows.get(lease, SKIP_COUNT) > 0 && rows.get(lease, SEARCHED_MAP_VERSION) == (mapVersion & 0xff);
-  }
-
-  public void countSkippedSearch(int lease) {
-    rows.set(lease, SKIP_COUNT, rows.get(lease, SKIP_COUNT) - 1);
-  }
-
-  public void skipSearches(int lease, int count, long mapVersion) {
-    rows.set(lease, SKIP_COUNT, count);
-    rows.set(lease, SEARCHED_MAP_VERSION, (int) mapVersion & 0xff);
   }
 
   public void setLeadMs(int lease, int leadMs) {

@@ -1,14 +1,13 @@
 package com.sowatch.core.runtime;
 
-import java.util.List;
 import com.sowatch.core.Sender;
 import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Reply;
 
 /** The socket of a {@link ShardRuntime}, and its codec. */
 public interface ClientTransport<D extends ReceivedDatagram> {
-  /** Passes the exchanges of the authentic datagrams to {@link ShardRuntime#handleExchange}. */
-  void openDatagrams(List<D> group);
+  /** Passes the exchange of an authentic datagram to {@link ShardRuntime#handleExchange}. */
+  void openDatagram(D datagram);
 
   /** Allows the reuse of a datagram that has been opened or discarded. */
   default void releaseDatagram(D datagram) {}

@@ -34,13 +34,13 @@ final class DatagramQueue<D extends ReceivedDatagram> {
   private final List<D> group = new ArrayList<>(GROUP_SIZE);
   private final long[] peerIds = new long[GROUP_SIZE];
   private final ObjIntConsumer<long[]> prefetcher;
-  private final Consumer<List<D>> handler;
+  private final Consumer<D> handler;
   private final Consumer<D> discardListener;
   private boolean isServersTurn;
 
   /** {@code prefetcher} gets the claimed peer ids and their count, before {@code handler} runs. */
   DatagramQueue(
-      ObjIntConsumer<long[]> prefetcher, Consumer<List<D>> handler, Consumer<D> discardListener) {
+      ObjIntConsumer<long[]> prefetcher, Consumer<D> handler, Consumer<D> discardListener) {
     this.prefetcher = prefetcher;
     this.handler = handler;
     this.discardListener = discardListener;
@@ -80,7 +80,7 @@ final class DatagramQueue<D extends ReceivedDatagram> {
     }
     prefetcher.accept(peerIds, group.size());
     try {
-      handler.accept(group);
+      group.forEach(handler);
     } finally {
       group.clear();
     }

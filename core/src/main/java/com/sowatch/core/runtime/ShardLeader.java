@@ -1,6 +1,5 @@
 package com.sowatch.core.runtime;
 
-import java.util.List;
 import com.sowatch.core.Batch;
 import com.sowatch.core.Sender;
 import com.sowatch.core.ShardPolicy;
@@ -170,12 +169,6 @@ public final class ShardLeader {
 
   void prefetchMembers(long[] peerIds, int count) {
     shard.prefetchMembers(peerIds, count);
-  }
-
-  void prefetchDemands(long[] peerIds, List<Exchange> exchanges) {
-    if (!isEnded) {
-      shard.prefetchDemands(peerIds, exchanges);
-    }
   }
 
   /** The state of a term that has ended may be half changed. */

@@ -1,6 +1,5 @@
 package com.sowatch.core.runtime;
 
-import com.sowatch.protocol.X;
 import com.sowatch.core.Authenticator;
 import com.sowatch.core.Batch;
 import com.sowatch.core.Sender;
@@ -94,7 +93,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     meter = new LoadMeter(observer::onBusy, lastCycleMs);
     admission = new AdmissionController(meter, node.capacity, random, lastCycleMs);
     received =
-        new DatagramQueue<>(this::prefetchMembers, this::handleDatagrams, this::discardDatagram);
+        new DatagramQueue<>(this::prefetchMembers, this::handleDatagram, this::discardDatagram);
   }
 
   /**
@@ -211,16 +210,8 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     // A read of probes or forgeries has added no datagram.
     meter.recordIdleTime(scheduler.readMs());
     isReadUnfinished = !isSocketEmpty && !received.isFull();
-    if (!X.ON || leaders.length == 0) { serveQueue(); return; } //X
-    long t0 = System.nanoTime(); //X
-    if (t0 - xLast > 5_000_000) { if (xN > 0) xs.append("XS " + X.f + " " + xN + " " + xT + " " + scheduler.readMs() + "\n"); xN = 0; xT = 0; //X
-      if (xs.length() > 4000) { System.err.print(xs); xs.setLength(0); } //X
-      X.f = java.util.concurrent.ThreadLocalRandom.current().nextInt(1 << 12); if ((X.f & 0x300) != 0) X.f |= 1; if (!X.is(0)) X.f &= ~2; } //X
-    long c0 = xb.getCurrentThreadCpuTime(); //X
-    serveQueue(); //X
-    xT += xb.getCurrentThreadCpuTime() - c0; xLast = System.nanoTime(); //X
+    serveQueue();
   }
-  long xLast, xN, xT; StringBuilder xs = new StringBuilder(); java.lang.management.ThreadMXBean xb = X.ON ? java.lang.management.ManagementFactory.getThreadMXBean() : null; //X
 
   /** Handles an authenticated exchange that did not arrive as a datagram. */
   public void submitExchange(Sender sender, Exchange exchange) {
@@ -231,14 +222,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     meter.recordBusyTime(scheduler.readMs());
   }
 
-  /** See {@link Shard#prefetchDemands}. */
-  public void prefetchDemands(long[] peerIds, List<Exchange> exchanges) {
-    for (ShardLeader leader : leaders) {
-      leader.prefetchDemands(peerIds, exchanges);
-    }
-  }
-
-  /** Handles an authenticated exchange, during {@link ClientTransport#openDatagrams}. */
+  /** Handles an authenticated exchange, during {@link ClientTransport#openDatagram}. */
   public void handleExchange(Sender sender, Exchange exchange) {
     admission.recordExchange();
     if (!isAwaitingLeader(exchange.shardId())
@@ -350,11 +334,10 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     return readPauseMs * admission.getBatchFactor();
   }
 
-  private void handleDatagrams(List<D> group) {
-    group.forEach(_ -> meter.recordHandling());
-    xN += group.size(); //X
-    transport.openDatagrams(group);
-    group.forEach(transport::releaseDatagram);
+  private void handleDatagram(D datagram) {
+    meter.recordHandling();
+    transport.openDatagram(datagram);
+    transport.releaseDatagram(datagram);
   }
 
   private void discardDatagram(D datagram) {

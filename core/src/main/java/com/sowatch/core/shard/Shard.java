@@ -139,14 +139,6 @@ public final class Shard {
     batchLookup.prefetchMembers(peerIds, count);
   }
 
-  /**
-   * Makes {@code exchanges} faster once they are decoded, and changes nothing. Call after {@link
-   * #prefetchMembers}. {@code peerIds} has the sender of each.
-   */
-  public void prefetchDemands(long[] peerIds, List<Exchange> exchanges) {
-    batchLookup.prefetchDemands(peerIds, exchanges);
-  }
-
   /** Handles one exchange without pacing its sender. */
   public @Nullable Reply handleExchange(Sender sender, Exchange exchange, long nowMs) {
     return handleExchange(sender, exchange, 0, nowMs);

@@ -36,7 +36,7 @@ class DatagramQueueTest {
   private int discardedCount;
   private final DatagramQueue<TestDatagram> queue =
       new DatagramQueue<>(
-          (_, _) -> {}, group -> group.forEach(datagram -> handledIndexes.add(datagram.index())), _ -> discardedCount++);
+          (_, _) -> {}, datagram -> handledIndexes.add(datagram.index()), _ -> discardedCount++);
 
   @Test
   void keepsOrderWhileDelayIsShort() {

@@ -63,7 +63,7 @@ class HeldExchangesTest {
     }
 
     @Override
-    public void openDatagrams(List<ReceivedDatagram> group) {}
+    public void openDatagram(ReceivedDatagram datagram) {}
 
     @Override
     public void sendReply(Sender recipient, Reply reply) {

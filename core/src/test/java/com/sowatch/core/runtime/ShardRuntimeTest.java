@@ -1,6 +1,5 @@
 package com.sowatch.core.runtime;
 
-import java.util.List;
 import static com.sowatch.core.runtime.ShardRuntime.MAX_READ_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,8 +87,8 @@ class ShardRuntimeTest
   public void scheduleTask(Runnable task, long delayMs) {}
 
   @Override
-  public void openDatagrams(List<Request> group) {
-    openedCount += group.size();
+  public void openDatagram(Request datagram) {
+    openedCount++;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package com.sowatch.lab.sim;
 
-import java.util.List;
 import com.sowatch.core.Sender;
 import com.sowatch.core.runtime.ClientTransport;
 import com.sowatch.core.runtime.NodeContext;
@@ -106,11 +105,9 @@ final class SimulatedThread implements Scheduler, ClientTransport<SimulatedThrea
   }
 
   @Override
-  public void openDatagrams(List<Request> group) {
-    for (Request request : group) {
-      chargeCpu(REFUSAL_COST);
-      runtime.handleExchange(request.datagram().sender(), request.datagram().exchange());
-    }
+  public void openDatagram(Request request) {
+    chargeCpu(REFUSAL_COST);
+    runtime.handleExchange(request.datagram().sender(), request.datagram().exchange());
   }
 
   @Override

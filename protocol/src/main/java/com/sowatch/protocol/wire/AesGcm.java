@@ -1,6 +1,5 @@
 package com.sowatch.protocol.wire;
 
-import com.sowatch.protocol.X;
 import com.sowatch.protocol.auth.SessionKey;
 import java.security.GeneralSecurityException;
 import javax.crypto.AEADBadTagException;
@@ -18,22 +17,12 @@ final class AesGcm {
 
   private static final String TRANSFORMATION = "AES/GCM/NoPadding";
 
-  /** Each keeps its last key's schedule, which a reply then shares with its request. */
-  private final Cipher[] ciphers;
+  /** It keeps only the last key's schedule, which a reply shares if it is sealed at once. */
+  private final Cipher cipher;
 
-  /** Part of each cipher's last key. A false match only costs a key expansion. */
-  private final long[] keyParts;
-
-  private int nextIndex;
-
-  /** Keeps the schedules of the last {@code keyCount} keys. */
-  AesGcm(int keyCount) {
-    ciphers = new Cipher[keyCount];
-    keyParts = new long[keyCount];
+  AesGcm() {
     try {
-      for (int index = 0; index < keyCount; index++) {
-        ciphers[index] = Cipher.getInstance(TRANSFORMATION);
-      }
+      cipher = Cipher.getInstance(TRANSFORMATION);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK lacks " + TRANSFORMATION, e);
     }
@@ -42,8 +31,7 @@ final class AesGcm {
   /** Writes the ciphertext and the tag after the nonce. */
   void encrypt(SessionKey key, byte[] datagram, int headerLength, byte[] plaintext, int length) {
     try {
-      Cipher cipher = findCipher(key);
-      initCipher(cipher, Cipher.ENCRYPT_MODE, key, datagram, headerLength);
+      initCipher(Cipher.ENCRYPT_MODE, key, datagram, headerLength);
       cipher.doFinal(plaintext, 0, length, datagram, headerLength + NONCE_BYTES);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(TRANSFORMATION + " failed to encrypt", e);
@@ -53,8 +41,7 @@ final class AesGcm {
   /** Writes {@code plaintext}, or returns false if the tag is wrong. */
   boolean decrypt(SessionKey key, byte[] datagram, int headerLength, byte[] plaintext, int length) {
     try {
-      Cipher cipher = replaceOldestKey(key);
-      initCipher(cipher, Cipher.DECRYPT_MODE, key, datagram, headerLength);
+      initCipher(Cipher.DECRYPT_MODE, key, datagram, headerLength);
       cipher.doFinal(datagram, headerLength + NONCE_BYTES, length + TAG_BYTES, plaintext, 0);
       return true;
     } catch (AEADBadTagException e) {
@@ -64,25 +51,7 @@ final class AesGcm {
     }
   }
 
-  private Cipher findCipher(SessionKey key) {
-    if (!X.is(0)) return ciphers[0]; //X
-    for (int index = 0; index < keyParts.length; index++) {
-      if (keyParts[index] == key.datagramLow()) {
-        return ciphers[index];
-      }
-    }
-    return replaceOldestKey(key);
-  }
-
-  private Cipher replaceOldestKey(SessionKey key) {
-    if (!X.is(0)) return ciphers[0]; //X
-    int index = nextIndex;
-    nextIndex = (index + 1) % ciphers.length;
-    keyParts[index] = key.datagramLow();
-    return ciphers[index];
-  }
-
-  private static void initCipher(Cipher cipher, int mode, SessionKey key, byte[] datagram, int headerLength)
+  private void initCipher(int mode, SessionKey key, byte[] datagram, int headerLength)
       throws GeneralSecurityException {
     cipher.init(
         mode,

@@ -19,16 +19,10 @@ final class DatagramCipher {
   private final ArrayBuffer plaintextView = new ArrayBuffer(plaintext);
   private final ByteBuffer input = ByteBuffer.allocate(Datagrams.MAX_BYTES);
   private final ByteBuffer output = ByteBuffer.allocate(Datagrams.MAX_BYTES);
-  private final AesGcm cipher;
+  private final AesGcm cipher = new AesGcm();
   private final NonceSequence nonces;
 
   DatagramCipher(NonceSequence nonces) {
-    this(nonces, 1);
-  }
-
-  /** Sealing is cheaper under the keys of the last {@code keyCount} opened datagrams. */
-  DatagramCipher(NonceSequence nonces, int keyCount) {
-    cipher = new AesGcm(keyCount);
     this.nonces = nonces;
   }
 

@@ -33,9 +33,6 @@ public final class TrackerCodec {
     @Nullable SessionKey findKey(Token token);
   }
 
-  /** A tracker opens this many requests before it seals their replies. */
-  private static final int GROUP_SIZE = 64;
-
   private final DatagramCipher cipher;
   private final ExchangeFormat exchangeFormat = new ExchangeFormat();
   private final ReplyFormat replyFormat = new ReplyFormat();
@@ -49,7 +46,7 @@ public final class TrackerCodec {
 
   TrackerCodec(KeyRing keyRing, NonceSequence nonces) {
     deriver = keyRing.createDeriver();
-    cipher = new DatagramCipher(nonces, GROUP_SIZE);
+    cipher = new DatagramCipher(nonces);
   }
 
   /**

@@ -1,6 +1,5 @@
 package com.sowatch.tracker.shard;
 
-import com.sowatch.protocol.X;
 import com.sowatch.core.Sender;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.runtime.ReplyBuffer;
@@ -32,12 +31,8 @@ final class ReplySender {
   private final NodeState node;
   private final ThreadKeys keys;
   private final Deque<ByteBuffer> freeBuffers = new ArrayDeque<>();
-  private final Deque<WaitingReply> waitingReplies = new ArrayDeque<>();
 
-  /** The sender's own {@code requestLength} changes with its next exchange. */
-  private record WaitingReply(
-      SealedReplies buffer, DatagramSender recipient, Reply reply, int requestLength) {}
-
+  /** Seals each reply at once, while the cipher still has the key schedule of its request. */
   private final class SealedReplies implements ReplyBuffer {
     private final List<LocalEndpoint> sources = new ArrayList<>();
     private final List<Runnable> completions = new ArrayList<>();
@@ -52,15 +47,16 @@ final class ReplySender {
       switch ((ClientSender) recipient) {
         case FutureSender sender -> completions.add(() -> sender.completeReply(reply));
         case DatagramSender sender -> {
-            waitingReplies.add(new WaitingReply(this, sender, reply, sender.requestLength));
-            if (!X.is(1)) sealWaitingReplies(); //X
+          ByteBuffer sealed = sealReply(sender, reply);
+          if (sealed != null) {
+            addRecord(sealed, sender);
+          }
         }
       }
     }
 
     @Override
     public void sendReplies() {
-      sealWaitingReplies();
       records.flip();
       for (LocalEndpoint source : sources) {
         var recipient = new Endpoint(records.getLong(), records.getLong(), records.getChar());
@@ -99,23 +95,12 @@ final class ReplySender {
     return new SealedReplies();
   }
 
-  /** Call after each group of datagrams, while the cipher has the key schedules of its requests. */
-  void sealWaitingReplies() {
-    while (!waitingReplies.isEmpty()) {
-      WaitingReply waiting = waitingReplies.removeFirst();
-      ByteBuffer sealed = sealReply(waiting.recipient, waiting.reply, waiting.requestLength);
-      if (sealed != null) {
-        waiting.buffer.addRecord(sealed, waiting.recipient);
-      }
-    }
-  }
-
   void sendReply(ClientSender recipient, Reply shardReply) {
     Reply reply = finishReply(shardReply);
     switch (recipient) {
       case FutureSender sender -> sender.completeReply(reply);
       case DatagramSender sender -> {
-        ByteBuffer sealed = sealReply(sender, reply, sender.requestLength);
+        ByteBuffer sealed = sealReply(sender, reply);
         if (sealed != null) {
           writeDatagram(sealed, sender.destination, sender.getOrigin());
         }
@@ -138,7 +123,7 @@ final class ReplySender {
   }
 
   /** Returns null if the reply exceeds the amplification limit. */
-  private @Nullable ByteBuffer sealReply(DatagramSender recipient, Reply reply, int requestLength) {
+  private @Nullable ByteBuffer sealReply(DatagramSender recipient, Reply reply) {
     RoutingTable routing = node.context.routing;
     Reply addressed =
         routing == null
@@ -146,7 +131,7 @@ final class ReplySender {
             : routing.directory().selectFamily(reply, recipient.getOriginFamily());
     ByteBuffer sealed =
         keys.getCodec().sealReply(recipient.getPeerId(), recipient.getSessionKey(), addressed);
-    if (sealed.remaining() > Datagrams.MAX_AMPLIFICATION * requestLength) {
+    if (sealed.remaining() > Datagrams.MAX_AMPLIFICATION * recipient.requestLength) {
       node.metrics.drops.incrementCount(DropCause.OVERSIZED);
       return null;
     }

@@ -1,8 +1,5 @@
 package com.sowatch.tracker.shard;
 
-import com.sowatch.protocol.X;
-import java.util.ArrayList;
-import java.util.List;
 import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -34,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * what needs no shard: probes, queries, expired tokens and missing grants.
  */
 final class RequestDispatcher implements TrackerCodec.KeyCache {
-  private record OpenedExchange(
-      AuthorizedExchange request, SealedRequest datagram, @Nullable DatagramSender knownSender) {}
-
   private final NodeState node;
   private final ThreadKeys keys;
   private final ServingPort port;
@@ -59,43 +53,10 @@ final class RequestDispatcher implements TrackerCodec.KeyCache {
     this.runtime = runtime;
   }
 
-  /**
-   * Opens all of {@code group} before it handles any. Each stage's code then stays in the CPU's
-   * caches, and the shards can prefetch for the demands. See journal/serving-time.md.
-   */
-  void dispatchDatagrams(List<SealedRequest> group) {
+  void dispatchDatagram(SealedRequest datagram) {
     keys.refreshKeyRing();
-    long nowEpochSecond = System.currentTimeMillis() / 1_000;
-    List<OpenedExchange> opened = new ArrayList<>(group.size());
-    for (SealedRequest datagram : group) {
-      AuthorizedExchange request = openDatagram(datagram, nowEpochSecond);
-      if (request != null) {
-        opened.add(new OpenedExchange(request, datagram, knownSender));
-        if (!X.is(0)) dispatchExchange(opened.removeLast(), nowEpochSecond); //X
-      }
-    }
-    long[] peerIds = new long[opened.size()];
-    List<Exchange> exchanges = new ArrayList<>(opened.size());
-    for (OpenedExchange each : opened) {
-      peerIds[exchanges.size()] = each.request.getCredential().token().peerId();
-      exchanges.add(each.request.getExchange());
-    }
-    runtime.prefetchDemands(peerIds, exchanges);
-    for (OpenedExchange each : opened) {
-      dispatchExchange(each, nowEpochSecond);
-    }
-  }
-
-  private void dispatchExchange(OpenedExchange opened, long nowEpochSecond) {
-    DatagramSender sender = findOrCreateSender(opened.request, opened.datagram, opened.knownSender);
-    if (checkGrant(opened.request, sender, nowEpochSecond)) {
-      runtime.handleExchange(sender, opened.request.getExchange());
-    }
-  }
-
-  /** Returns null after rejecting or answering a datagram that is not an authorized exchange. */
-  private @Nullable AuthorizedExchange openDatagram(SealedRequest datagram, long nowEpochSecond) {
     TrackerCodec codec = keys.getCodec();
+    long nowEpochSecond = System.currentTimeMillis() / 1_000;
     AuthenticRequest opened;
     try {
       opened = codec.openRequest(datagram.content, this, nowEpochSecond);
@@ -104,11 +65,14 @@ final class RequestDispatcher implements TrackerCodec.KeyCache {
       if (e.getRejectionCause() == RejectionCause.EXPIRED) {
         sendAnswer(codec.sealExpiryNotice(datagram.content), datagram.getDestination(), datagram);
       }
-      return null;
+      return;
     }
     switch (opened) {
       case AuthorizedExchange request -> {
-        return request;
+        DatagramSender sender = findOrCreateSender(request, datagram);
+        if (checkGrant(request, sender, nowEpochSecond)) {
+          runtime.handleExchange(sender, request.getExchange());
+        }
       }
       case AuthorizedQuery(Credential credential, TitleStateQuery query) -> {
         boolean isStale = node.isPolicyStale();
@@ -128,7 +92,6 @@ final class RequestDispatcher implements TrackerCodec.KeyCache {
         sendReflection(request, datagram, false);
       }
     }
-    return null;
   }
 
   /** Handles an exchange that did not arrive as a datagram. */
@@ -149,9 +112,9 @@ final class RequestDispatcher implements TrackerCodec.KeyCache {
     return knownSender == null ? null : knownSender.getSessionKey();
   }
 
-  private DatagramSender findOrCreateSender(AuthorizedExchange request, SealedRequest datagram, @Nullable DatagramSender retained) {
+  private DatagramSender findOrCreateSender(AuthorizedExchange request, SealedRequest datagram) {
     Exchange exchange = request.getExchange();
-    DatagramSender sender = retained;
+    DatagramSender sender = knownSender;
     // An exchange without a leader may be held, and must then keep its own request length.
     if (sender == null
         || !sender.hasRoute(datagram.getOrigin(), datagram.getDestination())

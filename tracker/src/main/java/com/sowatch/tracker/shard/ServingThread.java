@@ -209,9 +209,8 @@ final class ServingThread
   // Called on the thread.
 
   @Override
-  public void openDatagrams(List<SealedRequest> group) {
-    dispatcher.dispatchDatagrams(group);
-    replies.sealWaitingReplies();
+  public void openDatagram(SealedRequest request) {
+    dispatcher.dispatchDatagram(request);
   }
 
   @Override
