@@ -116,27 +116,6 @@ final class ClockQueue extends JobQueue {
     return piece - firstPiece;
   }
 
-  /** Returns false, and changes nothing, if a job is due or has had a transfer. */
-  boolean tryRemoveIdleJobs(long nowMs) {
-    for (PieceJob job : jobs) {
-      if (job.getAttemptCount() > 0 || job.getPlaybackTimeMs() <= nowMs) {
-        return false;
-      }
-    }
-    nextPiece = jobs.isEmpty() ? nextPiece : Math.min(nextPiece, jobs.get(0).getPiece());
-    jobs.clear();
-    skipHeldPieces();
-    return true;
-  }
-
-  /** Adds the next piece to the inventory. The queue must have no jobs. */
-  void addEmulatedPiece(long nowMs) {
-    advancePlayback(Math.min(nowMs, getPlaybackTimeMs(nextPiece)));
-    inventory.addPieces(title.id(), nextPiece, nextPiece + 1);
-    nextPiece++;
-    skipHeldPieces();
-  }
-
   private long getPlaybackTimeMs(int piece) {
     return anchorPlaybackTimeMs + (long) (piece - anchorPiece) * title.pieceDurationMs();
   }

@@ -59,6 +59,10 @@ abstract class JobQueue {
 
   /** Returns how far ahead of playback the cache can hold pieces. */
   long getMaxLeadMs() {
+    return computeMaxLeadMs(inventory, title);
+  }
+
+  static long computeMaxLeadMs(PieceInventory inventory, Title title) {
     return (long) inventory.getCapacity() * title.pieceDurationMs() / 2;
   }
 

@@ -30,7 +30,7 @@ final class LeaseTable implements SourceSelector {
   private static final int LIST_TIMEOUT_MS = Timing.REPLY_TIMEOUT_MS;
 
   /** A piece that is further ahead can wait for a scheduled exchange to find its source. */
-  private static final int COVERAGE_HORIZON_MS = 12_000;
+  static final int COVERAGE_HORIZON_MS = 12_000;
 
   final PathTable paths;
   final WindowTiming timing = new WindowTiming();
@@ -126,7 +126,7 @@ final class LeaseTable implements SourceSelector {
   }
 
   /** A shard gives its cheaper sources the longer leads. */
-  static boolean isPreferred(LeasedSource lease, LeasedSource other, Urgency urgency) {
+  private static boolean isPreferred(LeasedSource lease, LeasedSource other, Urgency urgency) {
     return lease.isServer() == other.isServer()
         ? lease.schedule.getLeadMs() > other.schedule.getLeadMs()
         : lease.isServer() == (urgency == Urgency.CRITICAL);

@@ -45,7 +45,7 @@ final class LinkEstimator {
   static final int INITIAL_WINDOW_BYTES = 14_600;
 
   /** Below this share of the slot rate, a link is too slow to judge a source by. */
-  private static final double MIN_FAST_SHARE = 0.85;
+  static final double MIN_FAST_SHARE = 0.85;
 
   /** The estimate falls by at most this factor with each sample, which may be of a slow source. */
   static final double DECAY_FACTOR = 0.9;
@@ -57,7 +57,7 @@ final class LinkEstimator {
   private static final double MIN_OVERLAP_FACTOR = 1.3;
 
   /** Before the first sample, the link is taken to carry this many slots. */
-  private static final int ASSUMED_SLOT_COUNT = 2;
+  static final int ASSUMED_SLOT_COUNT = 2;
 
   private static final int MAX_IDLE_MS = 60_000;
 

@@ -1,6 +1,7 @@
 package com.sowatch.client.logic;
 
 import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
@@ -60,7 +61,7 @@ final class ListRequester implements TrackerClient.Delegate {
   /** An acknowledgement that is this late ends an outage. */
   private static final int MIN_OUTAGE_MS = 10_000;
 
-  private final PieceFetcher fetcher;
+  private final Fetcher fetcher;
   private final LeaseTable leaseTable;
   private final ConnectivityReporter connectivity;
   private final ViewerEnvironment environment;
@@ -107,7 +108,7 @@ final class ListRequester implements TrackerClient.Delegate {
       ViewerAgent.Start start,
       TrackerDirectory directory,
       PieceInventory inventory,
-      PieceFetcher fetcher,
+      Fetcher fetcher,
       LeaseTable leaseTable,
       ConnectivityReporter connectivity,
       ViewerEnvironment environment,
@@ -131,6 +132,10 @@ final class ListRequester implements TrackerClient.Delegate {
             this,
             random,
             nowMs);
+    client.addCapabilities(Capabilities.TITLE_MOVES | Capabilities.HINTS);
+    if (start.isRestart()) {
+      client.startRestartHold(nowMs - start.offlineMs());
+    }
     membership = new SwarmMembership(client, inventory, leaseTable, settings.sharesCachedTitles());
   }
 
@@ -140,6 +145,14 @@ final class ListRequester implements TrackerClient.Delegate {
 
   SwarmMembership getMembership() {
     return membership;
+  }
+
+  void setSlotCount(int slotCount, long nowMs) {
+    boolean hadSlots = client.getSlotCount() > 0;
+    client.setSlotCount(slotCount, nowMs);
+    if (!hadSlots && slotCount > 0) {
+      membership.updateCacheLinks(nowMs);
+    }
   }
 
   void setCopier(Copier newCopier) {

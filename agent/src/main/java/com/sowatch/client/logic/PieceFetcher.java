@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * moves the rest of a failing transfer to another source, refetches and reports corrupt pieces, and
  * asks a server directly as a last resort. Call {@link #poll} after every other method.
  */
-public final class PieceFetcher {
+public final class PieceFetcher extends Fetcher {
   private final SourceSelector selector;
   private final TransferEnvironment environment;
   private final PieceInventory inventory;
@@ -73,14 +73,6 @@ public final class PieceFetcher {
     throw new IllegalStateException("followReaders has not been called for the current playback");
   }
 
-  @Nullable JobQueue getQueue() {
-    return queue;
-  }
-
-  void countEmulatedPiece() {
-    usage.countEmulatedPiece();
-  }
-
   boolean isAwaitedByReader(int piece) {
     return queue instanceof ReaderQueue readerQueue && readerQueue.isAwaited(piece);
   }
@@ -105,20 +97,17 @@ public final class PieceFetcher {
     restart(null, nowMs);
   }
 
-  /**
-   * Returns the first piece that needs a source and has its playback time before {@code timeMs}, or
-   * -1.
-   */
+  @Override
   public int findNextPiece(long timeMs) {
     return queue == null ? -1 : queue.findNextPiece(timeMs);
   }
 
-  /** See {@link JobQueue#countDuePieces}. */
+  @Override
   int countDuePieces(int firstPiece, long timeMs) {
     return queue == null ? 0 : queue.countDuePieces(firstPiece, timeMs);
   }
 
-  /** See {@link WindowTiming#buildCadence}. */
+  @Override
   @Nullable Cadence buildCadence(WindowTiming timing, int firstPiece, long nowMs) {
     return queue == null ? null : timing.buildCadence(queue, firstPiece, nowMs);
   }
@@ -137,7 +126,7 @@ public final class PieceFetcher {
             && link.canAddBytes(queue.title.pieceBytes(), copyBytes));
   }
 
-  /** Returns the new estimate of the round trip. */
+  @Override
   int recordTrackerRoundTrip(long sampleMs) {
     link.recordTrackerRoundTrip(sampleMs);
     return link.getTrackerRoundTripMs();
@@ -171,7 +160,7 @@ public final class PieceFetcher {
     return isPlaying ? findJob(transfer.getPiece()) : null;
   }
 
-  /** Returns the concurrent transfers that playback needs. */
+  @Override
   public int getSlotCount() {
     return queue == null ? 1 : queue.getSlotCount();
   }
@@ -180,7 +169,7 @@ public final class PieceFetcher {
     return link.getTransferCount() > 0;
   }
 
-  /** Returns the counts since the previous call, without leases or failures. */
+  @Override
   Usage takeUsage() {
     return usage.takeUsage();
   }

@@ -32,13 +32,19 @@ final class RelayCapacity {
     slotBytesPerMs = bitsPerSecond / 8_000.0;
   }
 
-  /** {@code transfer} has completed a piece. A slow link outdates the earlier measurements. */
+  /** {@code transfer} has completed a piece. */
   void recordTransfer(Transfer transfer, boolean isLinkSlow, long nowMs) {
-    double bytesPerMs = (double) transfer.getLength() / Math.max(1, nowMs - transfer.startedMs);
+    recordRate(
+        transfer.getTitle(),
+        (double) transfer.getLength() / Math.max(1, nowMs - transfer.startedMs),
+        transfer.getSource().isServer() && transfer.getLength() >= MIN_SAMPLE_BYTES,
+        isLinkSlow);
+  }
+
+  /** A slow link outdates the earlier measurements. */
+  void recordRate(Title title, double bytesPerMs, boolean isDownlinkRate, boolean isLinkSlow) {
     peakBytesPerMs = isLinkSlow ? 0 : Math.max(peakBytesPerMs, bytesPerMs);
-    isMeasured |=
-        isLinkSlow || (transfer.getSource().isServer() && transfer.getLength() >= MIN_SAMPLE_BYTES);
-    Title title = transfer.getTitle();
+    isMeasured |= isLinkSlow || isDownlinkRate;
     playbackBytesPerMs = (double) title.pieceBytes() / title.pieceDurationMs();
   }
 

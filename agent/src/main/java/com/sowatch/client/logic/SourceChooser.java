@@ -18,7 +18,7 @@ final class SourceChooser {
   }
 
   /** A piece without a source becomes due this long before its playback time. */
-  private static final int DUE_MS = 1_000;
+  static final int DUE_MS = 1_000;
 
   /** With less slack than this beyond a slot's time, one more failure would make the piece late. */
   private static final int CRITICAL_SLACK_MS = 900;
@@ -99,17 +99,26 @@ final class SourceChooser {
 
   private static SourceSelector.Urgency computeUrgency(
       PieceJob job, long latestStartMs, long nowMs) {
-    int attemptCount = job.getAttemptCount();
-    if (attemptCount == 0 && nowMs < job.getPlaybackTimeMs() - DUE_MS) {
-      return nowMs < job.getPlaybackTimeMs() - Assignment.DEFAULT_LEAD_MS
+    return job.getEvidence().hasFailedVerification()
+        ? SourceSelector.Urgency.CRITICAL
+        : computeUrgency(job.getAttemptCount(), job.getPlaybackTimeMs(), latestStartMs, nowMs);
+  }
+
+  static SourceSelector.Urgency computeUrgency(
+      int attemptCount, long playbackTimeMs, long latestStartMs, long nowMs) {
+    if (attemptCount == 0 && nowMs < playbackTimeMs - DUE_MS) {
+      return nowMs < playbackTimeMs - Assignment.DEFAULT_LEAD_MS
           ? SourceSelector.Urgency.SPECULATIVE
           : SourceSelector.Urgency.OPTIONAL;
     }
     boolean isCritical =
-        attemptCount >= 2
-            || job.getEvidence().hasFailedVerification()
-            || (attemptCount == 1 && latestStartMs - nowMs < CRITICAL_SLACK_MS);
+        attemptCount >= 2 || (attemptCount == 1 && latestStartMs - nowMs < CRITICAL_SLACK_MS);
     return isCritical ? SourceSelector.Urgency.CRITICAL : SourceSelector.Urgency.DUE;
+  }
+
+  /** Returns the latest time at which a job without a source asks a server directly. */
+  static long computeDirectMs(long waitingSinceMs, long latestStartMs) {
+    return Math.max(waitingSinceMs + MIN_WAIT_MS, latestStartMs - DIRECT_SLACK_MS);
   }
 
   /**
@@ -173,7 +182,7 @@ final class SourceChooser {
             : playbackTimeMs;
     long directMs =
         Math.min(
-            Math.max(job.getWaitingSinceMs() + MIN_WAIT_MS, latestStartMs - DIRECT_SLACK_MS),
+            computeDirectMs(job.getWaitingSinceMs(), latestStartMs),
             Math.max(earliestMs, listTimeoutMs));
     if (nowMs < directMs) {
       return Choice.waitUntil(directMs);

@@ -60,10 +60,6 @@ final class UsageCounter {
     return isMissed;
   }
 
-  void countEmulatedPiece() {
-    pieceCount++;
-  }
-
   void clearWaits() {
     abandonedWaits = List.of();
   }

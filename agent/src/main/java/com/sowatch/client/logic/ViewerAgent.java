@@ -53,7 +53,6 @@ public final class ViewerAgent {
   private final ListRequester requester;
   private final TrackerClient client;
   private final @Nullable Copier copier;
-  private @Nullable TransferEmulator emulator;
 
   /** The transfer that has completed a piece since the previous poll. */
   private @Nullable Transfer acceptedTransfer;
@@ -89,11 +88,7 @@ public final class ViewerAgent {
             random,
             nowMs);
     client = requester.getClient();
-    client.addCapabilities(Capabilities.TITLE_MOVES);
-    if (start.isRestart()) {
-      client.startRestartHold(nowMs - start.offlineMs());
-    }
-    client.addCapabilities(Capabilities.HINTS);
+
     setSlotRate(settings.slotBitsPerSecond());
     SwarmMembership membership = requester.getMembership();
     copier =
@@ -154,7 +149,7 @@ public final class ViewerAgent {
    * Joins a title or seeks in it: the playback time of {@code piece} is now, and later ones follow.
    */
   public void play(Title title, int piece, long nowMs) {
-    addEmulatedPieces(nowMs);
+
     leaseTable.timing.setMinLeadMs(0);
     fetcher.play(title, piece, nowMs);
     requester.setTitle(title, nowMs);
@@ -223,25 +218,21 @@ public final class ViewerAgent {
 
   /** Stops playing and frees the viewer's leases. It goes on serving its cache. */
   public void stop(long nowMs) {
-    addEmulatedPieces(nowMs);
+
     fetcher.stop(nowMs);
     requester.setTitle(null, nowMs);
   }
 
   /** Stops playing and serving. The next poll tells the trackers; polling further is optional. */
   public void leave(long nowMs) {
-    addEmulatedPieces(nowMs);
+
     fetcher.stop(nowMs);
     requester.leave(nowMs);
   }
 
   /** Changes the slots that are offered. The caller also updates its {@code UploadGate}. */
   public void setSlotCount(int slotCount, long nowMs) {
-    boolean hadSlots = client.getSlotCount() > 0;
-    client.setSlotCount(slotCount, nowMs);
-    if (!hadSlots && slotCount > 0) {
-      requester.getMembership().updateCacheLinks(nowMs);
-    }
+    requester.setSlotCount(slotCount, nowMs);
   }
 
   /** Reports the rate that an upload can expect, if that is above the promised one. */
@@ -280,17 +271,6 @@ public final class ViewerAgent {
   /** Declares that the environment can be a relay. The viewer offers that while it is open. */
   public void enableRelaying() {
     connectivity.relayCapacity.enable();
-  }
-
-  /** For load generators, which {@link #play}. See {@link TransferEmulator}. */
-  public void emulateTransfers(TransferEmulator.Environment environment) {
-    emulator = new TransferEmulator(fetcher, leaseTable, environment);
-  }
-
-  private void addEmulatedPieces(long nowMs) {
-    if (emulator != null) {
-      emulator.addArrivedPieces(nowMs);
-    }
   }
 
   /** Makes the viewer fetch over TCP only, and upload nothing. */
@@ -370,7 +350,7 @@ public final class ViewerAgent {
     long nextMs = Math.min(paths.poll(nowMs), punches.poll(nowMs));
     leaseTable.updatePaths(nowMs);
     fetcher.setUploading(client.getSlotCount() > 0);
-    nextMs = Math.min(nextMs, emulator == null ? fetcher.poll(nowMs) : emulator.poll(nowMs));
+    nextMs = Math.min(nextMs, fetcher.poll(nowMs));
     reportAcceptedPiece(nowMs);
     nextMs = Math.min(nextMs, leaseTable.getRetryMs());
     nextMs = Math.min(nextMs, copier == null ? nextMs : copier.poll(nowMs));

@@ -144,28 +144,41 @@ final class WindowTiming {
   /** Returns the cadence of the pieces from {@code firstPiece}, or null if it needs whole slots. */
   @Nullable Cadence buildCadence(JobQueue queue, int firstPiece, long nowMs) {
     int intervalMs = queue.getSteadyIntervalMs();
-    if (intervalMs < Cadence.MIN_INTERVAL_MS
-        || intervalMs > Cadence.MAX_START_MS
-        || queue.getMaxLeadMs() < 2 * LeaseWindow.FRAME_MS
-        || isLinkSlow
-        || clockMarginMs > MAX_CLOCK_MARGIN_MS
+    if (intervalMs == 0
         || Math.min(trackerRoundTripMs, queue.link.getSourceRoundTripMs()) > MAX_ROUND_TRIP_MS) {
       return null;
     }
     int pieceBytes = queue.title.pieceBytes();
+    return buildCadence(
+        pieceBytes,
+        intervalMs,
+        queue.findPlaybackTimeMs(firstPiece, nowMs) - nowMs,
+        queue.link.estimateBestTimeMs(pieceBytes),
+        queue.getMaxLeadMs());
+  }
+
+  /**
+   * The first piece's playback time is in {@code delayMs}, and a piece has taken {@code
+   * measuredMs}.
+   */
+  @Nullable Cadence buildCadence(
+      int pieceBytes, int intervalMs, long delayMs, long measuredMs, long maxLeadMs) {
+    if (intervalMs < Cadence.MIN_INTERVAL_MS
+        || intervalMs > Cadence.MAX_START_MS
+        || maxLeadMs < 2 * LeaseWindow.FRAME_MS
+        || isLinkSlow
+        || clockMarginMs > MAX_CLOCK_MARGIN_MS) {
+      return null;
+    }
     // A measured time includes a setup, which may have been short.
-    long measuredMs = queue.link.estimateBestTimeMs(pieceBytes);
     long downlinkMs = Math.max(measuredMs * 3 / 4, measuredMs - SETUP_MS);
     return new Cadence(
         pieceBytes,
         intervalMs,
-        Numbers.clamp(
-            queue.findPlaybackTimeMs(firstPiece, nowMs) - minLeadMs - nowMs,
-            0,
-            Cadence.MAX_START_MS),
+        Numbers.clamp(delayMs - minLeadMs, 0, Cadence.MAX_START_MS),
         Numbers.clamp(downlinkMs, 0, 65_535),
         SETUP_MS + overrunMarginMs,
         getGuardMs(),
-        (int) Math.min(queue.getMaxLeadMs(), Cadence.MAX_START_MS) / 1_000);
+        (int) Math.min(maxLeadMs, Cadence.MAX_START_MS) / 1_000);
   }
 }

@@ -38,11 +38,8 @@ public enum Metric {
   /** The sum over all transfers of their received kilobytes times their map cost. */
   MAP_COST_KILOBYTES,
   TRANSFERS,
-  /** Protocol viewers' transfers that were computed from their source's rate. */
-  COMPUTED_TRANSFERS,
-
-  /** Pieces that protocol viewers got without a transfer. */
-  EMULATED_PIECES,
+  /** The pieces of protocol viewers. */
+  COMPUTED_PIECES,
   REFUSED_TRANSFERS,
   /** Transfers that failed for another reason, or were cancelled. */
   INCOMPLETE_TRANSFERS,

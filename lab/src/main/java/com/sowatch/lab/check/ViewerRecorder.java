@@ -103,7 +103,6 @@ public final class ViewerRecorder extends ClientRecorder {
     }
   }
 
-  /** Call for a full viewer only. */
   public void onTransferStarted(Transfer transfer, long nowMs) {
     Source source = transfer.getSource();
     if (transfer.getTicket() != null) {
@@ -123,8 +122,7 @@ public final class ViewerRecorder extends ClientRecorder {
   }
 
   /**
-   * A transfer finished, failed or was cancelled. Call for a full viewer only, before its logic
-   * hears of it.
+   * A transfer finished, failed or was cancelled. Call before the logic hears of it.
    *
    * @param isCorrupt whether the received bytes really differ from the published ones
    * @param failure null if it finished or was cancelled
@@ -206,10 +204,7 @@ public final class ViewerRecorder extends ClientRecorder {
 
   /** The viewer accepted the piece that {@code transfer} completed. */
   public void onPieceAccepted(Transfer transfer, long nowMs) {
-    if (kind == ClientKind.PROTOCOL_VIEWER) {
-      addCachedPieces(transfer.getTitle().id(), transfer.getPiece(), transfer.getPiece() + 1);
-      return;
-    }
+
     PlaybackScorer.Fetch fetch = playback == null ? null : playback.findFetch(transfer);
     if (fetch == null || !fetch.completedTransfers.contains(transfer)) {
       recordHashViolation(transfer, "accepts it before its last byte", nowMs);
@@ -228,7 +223,7 @@ public final class ViewerRecorder extends ClientRecorder {
   }
 
   public void onPieceCopied(Transfer transfer, long nowMs) {
-    if (kind == ClientKind.FULL_VIEWER && transfer != soundCopy) {
+    if (transfer != soundCopy) {
       recordHashViolation(transfer, "accepts an incomplete or corrupt copy", nowMs);
       return;
     }

@@ -7,7 +7,7 @@ import com.sowatch.lab.network.TransferMessage.Packet;
 import com.sowatch.lab.network.TransferMessage.Progress;
 import com.sowatch.lab.network.TransferMessage.RelayRequest;
 import com.sowatch.lab.network.TransferMessage.Request;
-import com.sowatch.lab.network.TransferMessage.SourceRate;
+import com.sowatch.lab.network.TransferMessage.SourceCondition;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Ticket;
@@ -20,7 +20,7 @@ final class TransferCodec {
   private static final int LIMIT = 1;
   private static final int PROGRESS = 2;
   private static final int PACKET = 3;
-  private static final int SOURCE_RATE = 4;
+  private static final int SOURCE_CONDITION = 4;
   private static final int RELAY_REQUEST = 5;
   private static final List<Packet.Kind> PACKET_KINDS = List.of(Packet.Kind.values());
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
@@ -45,8 +45,11 @@ final class TransferCodec {
         output.writeByte(PROGRESS).writeByte(OUTCOMES.indexOf(progress.outcome()));
         output.writeDouble(progress.byteCount()).writeDouble(progress.bytesPerMs());
       }
-      case SourceRate rate ->
-          output.writeByte(SOURCE_RATE).writeLong(rate.sourceId()).writeInt(rate.bytesPerMs());
+      case SourceCondition condition ->
+          output
+              .writeByte(SOURCE_CONDITION)
+              .writeLong(condition.sourceId())
+              .writeLong(condition.bits());
       case Packet packet -> {
         output.writeByte(PACKET).writeByte(PACKET_KINDS.indexOf(packet.kind()));
         writeEndpoint(packet.origin(), output);
@@ -91,7 +94,8 @@ final class TransferCodec {
               readEndpoint(input),
               readEndpoint(input),
               input.readLong());
-      case SOURCE_RATE -> new SourceRate(recipientId, arrivalMs, input.readLong(), input.readInt());
+      case SOURCE_CONDITION ->
+          new SourceCondition(recipientId, arrivalMs, input.readLong(), input.readLong());
       default -> throw new IllegalArgumentException("transfer message kind is " + kind);
     };
   }

@@ -1,6 +1,6 @@
 package com.sowatch.lab.cluster;
 
-import com.sowatch.lab.network.SourceRates;
+import com.sowatch.lab.network.SourceConditions;
 import com.sowatch.lab.network.TransferMessage;
 import com.sowatch.lab.workload.PeerIds;
 import io.netty.buffer.ByteBuf;
@@ -37,8 +37,8 @@ final class TransferRouter {
       return hostCount * inboxes.size();
     }
 
-    SourceRates getSourceRates() {
-      return sourceRates;
+    SourceConditions getSourceConditions() {
+      return sourceConditions;
     }
 
     void sendMessage(int groupIndex, TransferMessage message) {
@@ -57,14 +57,14 @@ final class TransferRouter {
   private final ManyToOneConcurrentArrayQueue<TransferMessage> outbox =
       new ManyToOneConcurrentArrayQueue<>(QUEUE_CAPACITY);
   private final HostGrid grid;
-  private final SourceRates sourceRates;
+  private final SourceConditions sourceConditions;
 
   TransferRouter(int hostIndex, int hostCount, int threadCount, RunState state) {
     this.hostIndex = hostIndex;
     this.hostCount = hostCount;
     this.state = state;
     grid = new HostGrid(hostCount);
-    sourceRates = new SourceRates(threadCount);
+    sourceConditions = new SourceConditions(threadCount);
     inboxes =
         Stream.generate(() -> new ManyToOneConcurrentArrayQueue<TransferMessage>(QUEUE_CAPACITY))
             .limit(threadCount)

@@ -3,6 +3,8 @@ package com.sowatch.lab.network;
 import com.sowatch.lab.check.ClientRecorder;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.diagnostics.Outcome;
+import com.sowatch.lab.network.SourceConditions.Condition;
+import com.sowatch.lab.network.SourceConditions.Fault;
 import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -42,7 +44,10 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   private @Nullable Router router;
   private final @Nullable HttpsFallback httpsFallback;
   private int addressIndex;
-  private long rateSuspensionEndMs;
+
+  /** The latest fault that an event has caused, for protocol viewers. */
+  private @Nullable Condition eventFault;
+
   private final HostClock clock;
 
   Host(HostGroup group, long peerId, int port, int slotCount) {
@@ -64,37 +69,44 @@ abstract sealed class Host extends Alarm implements TrackerTransport
 
   abstract double getUplinkMbit(long nowMs);
 
-  /** Returns the rate for {@link SourceRates}, or 0 if the host's uploads may fail or vary. */
-  abstract double computeSourceMbit();
+  /** Returns the host's rate, and the current or next fault that its profile and session give. */
+  abstract Condition computeCondition(long nowMs);
 
-  /** Call when {@link #computeSourceMbit} may have changed, and after the host's end. */
-  final void updateSourceRate(long nowMs) {
+  /** Call when {@link #computeCondition} may have changed, and after the host's end. */
+  final void publishCondition(long nowMs) {
+    if (group.world.scenario().protocolViewerShare() == 0) {
+      return;
+    }
     Host current = group.hosts.findHost(peerId);
-    if (group.world.scenario().protocolViewerShare() > 0 && (current == this || current == null)) {
-      boolean hasRate = current == this && nowMs >= rateSuspensionEndMs;
-      int bytesPerMs = hasRate ? (int) FairShare.toBytesPerMs(computeSourceMbit()) : 0;
-      if (bytesPerMs != group.sourceRates.getBytesPerMs(peerId)) {
-        group.publishSourceRate(peerId, bytesPerMs);
-      }
+    Condition condition = computeCondition(nowMs);
+    if ((current != this && current != null) || condition.bytesPerMs() == 0) {
+      return;
+    }
+    if (current == null) {
+      condition =
+          new Condition(
+              condition.bytesPerMs(),
+              Fault.UNREACHABLE,
+              Math.min(nowMs, condition.fault() == Fault.UNREACHABLE ? condition.startMs() : nowMs),
+              NEVER);
+    } else if (eventFault != null
+        && nowMs < eventFault.endMs()
+        && (condition.fault() == Fault.NONE || nowMs < condition.startMs())) {
+      condition =
+          new Condition(
+              condition.bytesPerMs(), eventFault.fault(), eventFault.startMs(), eventFault.endMs());
+    }
+    if (group.publishCondition(peerId, condition)
+        && condition.fault() != Fault.NONE
+        && condition.endMs() < group.world.scenario().getEndMs()) {
+      group.wheel.schedule(condition.endMs(), this::publishCondition);
     }
   }
 
-  /** Updates the rate now, and at {@code timeMs} if the run lasts until then. */
-  final void scheduleRateWithdrawal(long timeMs) {
-    updateSourceRate(group.getNowMs());
-    if (group.sourceRates.getBytesPerMs(peerId) > 0 && timeMs < group.world.scenario().getEndMs()) {
-      group.wheel.schedule(timeMs, this::updateSourceRate);
-    }
-  }
-
-  /** Withdraws the rate while leases from before {@code faultEndMs} can fail at this source. */
-  final void suspendSourceRate(long faultEndMs) {
-    long endMs = faultEndMs + Timing.LEASE_MS;
-    if (group.world.scenario().protocolViewerShare() > 0 && endMs > rateSuspensionEndMs) {
-      rateSuspensionEndMs = endMs;
-      updateSourceRate(group.getNowMs());
-      group.wheel.schedule(endMs, this::updateSourceRate);
-    }
+  /** Lets protocol viewers' transfers fail from now until {@code endMs}. */
+  final void publishFault(Fault fault, long endMs) {
+    eventFault = new Condition(0, fault, group.getNowMs(), endMs);
+    publishCondition(group.getNowMs());
   }
 
   final double getUplinkBytesPerMs(long nowMs) {
@@ -170,7 +182,7 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   void pause(long endMs, long nowMs) {
     pauseEndMs = Math.max(pauseEndMs, endMs);
     setAlarm(group.wheel, pauseEndMs);
-    suspendSourceRate(endMs);
+    publishFault(Fault.UNREACHABLE, pauseEndMs);
     uplink.onAlarm(nowMs);
     group.wheel.schedule(pauseEndMs, uplink::onAlarm);
   }
@@ -225,7 +237,7 @@ abstract sealed class Host extends Alarm implements TrackerTransport
     Endpoint address = group.world.geography().getEndpoint(peerId, addressIndex);
     identity = connectAddress(address.withPort(getPort()));
     uplink.interruptUploads(Outcome.DEPARTED, nowMs);
-    suspendSourceRate(nowMs);
+    publishFault(Fault.STALE_LEASES, nowMs + Timing.LEASE_MS);
   }
 
   /** Takes an exchange from the host's logic. */

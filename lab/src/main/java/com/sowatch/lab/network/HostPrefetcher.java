@@ -33,7 +33,7 @@ public final class HostPrefetcher {
           logic.agent.fetcher.link logic.agent.fetcher.queue.jobs
           logic.agent.fetcher.runner.suspects.suspects logic.agent.fetcher.runner.history
           logic.agent.paths.connectors.* logic.agent.punches
-          logic.agent.connectivity logic.agent.emulator
+          logic.agent.connectivity
           logic.agent.leaseTable.timing logic.agent.leaseTable.leases.*.assignment.ticket.window
           logic.agent.leaseTable.leases.*.schedule.window logic.agent.requester.membership
           logic.agent.client.links.*.schedule logic.agent.client.links.*.share
@@ -42,6 +42,25 @@ public final class HostPrefetcher {
           logic.agent.requester.membership.primary.holdings.changes.*
           logic.agent.requester.membership.primary.search
           """);
+
+  static final Prefetcher.Node PROTOCOL_GRAPH =
+      new Prefetcher(Map.of(ViewerLogic.class, ProtocolLogic.class))
+          .defineGraph(
+              ViewerHost.class,
+              """
+              identity.address clock profile router.entries inventory.reportedRuns.*
+              inventory.expiringKeys inventory.pinnedStartPieces inventory.retention.entries
+              recorder.cache.ranges recorder.links.records.* recorder.lists.leases.records.*
+              logic.agent.fetcher.jobs.* logic.agent.fetcher.title logic.agent.paths.connectors.*
+              logic.agent.connectivity.classifier logic.agent.connectivity.cookies.*
+              logic.agent.leaseTable.timing logic.agent.leaseTable.failures
+              logic.agent.leaseTable.leases.*.assignment.ticket.window
+              logic.agent.leaseTable.leases.*.schedule logic.agent.requester.membership
+              logic.agent.client.links.*.schedule logic.agent.client.links.*.share
+              logic.agent.client.budget logic.agent.client.allocator.shares
+              logic.agent.requester.membership.primary.holdings.changes.*
+              logic.agent.requester.membership.primary.search
+              """);
 
   private final Prefetcher prefetcher = new Prefetcher();
   private final List<Object> viewers = new ArrayList<>();

@@ -17,8 +17,8 @@ public interface HostRuntime {
   }
 
   /** Called once. Groups on several threads may share the table, if they need no determinism. */
-  default SourceRates getSourceRates() {
-    return new SourceRates(1);
+  default SourceConditions getSourceConditions() {
+    return new SourceConditions(1);
   }
 
   /** Sends an exchange. The runtime applies the delay and the faults of datagrams. */

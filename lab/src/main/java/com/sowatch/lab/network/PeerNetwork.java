@@ -65,6 +65,10 @@ final class PeerNetwork {
   }
 
   void sendPunch(ViewerHost sender, Endpoint target, long leaseId, boolean isHopLimited) {
+    if (isHopLimited && sender.logic instanceof ProtocolLogic logic) {
+      logic.awaitPunch(target, leaseId);
+      return;
+    }
     countEvent(Metric.PUNCHES);
     if (isHopLimited) {
       sender.translateOutbound(target);
@@ -74,6 +78,10 @@ final class PeerNetwork {
   }
 
   void openPath(ViewerHost viewer, Path path) {
+    if (viewer.logic instanceof ProtocolLogic logic) {
+      logic.openPath(path);
+      return;
+    }
     countEvent(Metric.PATHS);
     var connection = new Connection(viewer, path, group.takeTransferId());
     path.setAttachment(connection);
@@ -90,7 +98,8 @@ final class PeerNetwork {
   }
 
   void closePath(Path path) {
-    if (handshakesById.remove(getConnection(path).id) != null) {
+    if (path.getAttachment() instanceof Connection connection
+        && handshakesById.remove(connection.id) != null) {
       countEvent(Metric.FAILED_PATHS);
     }
   }

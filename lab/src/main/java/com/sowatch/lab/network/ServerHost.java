@@ -53,16 +53,14 @@ final class ServerHost extends Host {
       }
     }
     if (!newTitleIds.equals(titleIds)) {
-      if (!titleIds.isEmpty()) {
-        suspendSourceRate(nowMs);
-      }
+
       titleIds = newTitleIds;
       recorder.setTitles(titleIds, nowMs);
       if (agent != null) {
         agent.setTitles(titleIds, getLocalTime(nowMs));
       }
     }
-    updateSourceRate(nowMs);
+    publishCondition(nowMs);
     poll(nowMs);
   }
 
@@ -93,8 +91,9 @@ final class ServerHost extends Host {
 
   /** The uplink of a server is taken to be so large that the viewer's downlink sets the rate. */
   @Override
-  double computeSourceMbit() {
-    return slotCount == 0 ? 0 : uplinkMbit;
+  SourceConditions.Condition computeCondition(long nowMs) {
+    return new SourceConditions.Condition(
+        (int) FairShare.toBytesPerMs(uplinkMbit), SourceConditions.Fault.NONE, 0, 0);
   }
 
   @Override

@@ -108,9 +108,7 @@ final class ServerMachine {
     }
     host.trackerPartitionEndMs = partitionEndMs;
     host.getRecorder().setPartitions(ispPartitions);
-    for (ViewerPartition partition : ispPartitions) {
-      host.suspendSourceRate(partition.endMs());
-    }
+
     int addressIndex = group.world.servers().countAddressChanges(cluster.index(), nowMs);
     if (addressIndex != host.getAddressIndex()) {
       host.changeAddress(addressIndex, nowMs);

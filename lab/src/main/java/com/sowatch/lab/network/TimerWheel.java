@@ -31,9 +31,13 @@ public final class TimerWheel {
   }
 
   // Two small levels keep the tails that are appended to in the processor's cache. Together they
-  // span more than a heartbeat interval, so few tasks need the heap.
+  // should span a heartbeat interval, so that few tasks need the heap.
   private static final int PAGE_MS = 128;
-  private static final int PAGE_COUNT = 64;
+
+  /** With many wheels on one thread, as in a simulation, more pages would not stay cached. */
+  static final int SHORT_PAGE_COUNT = 64;
+
+  static final int LONG_PAGE_COUNT = 256;
 
   /**
    * Enough tasks for their cache misses to overlap, and few enough for their state to stay cached.
@@ -49,7 +53,7 @@ public final class TimerWheel {
   private final List<List<Object>> buckets =
       Stream.<List<Object>>generate(ArrayList::new).limit(2 * PAGE_MS).toList();
 
-  private final List<Page> pages = Stream.generate(Page::new).limit(PAGE_COUNT).toList();
+  private final List<Page> pages;
   private final PriorityQueue<DistantTask> distantTasks =
       new PriorityQueue<>(
           Comparator.comparingLong(DistantTask::timeMs).thenComparingLong(DistantTask::sequence));
@@ -60,10 +64,12 @@ public final class TimerWheel {
   private final long[] previewTimesMs = new long[MAX_PREVIEW_COUNT];
 
   public TimerWheel() {
-    this(null);
+    this(null, SHORT_PAGE_COUNT);
   }
 
-  public TimerWheel(@Nullable Lookahead lookahead) {
+  /** {@code pageCount} must be a power of two. */
+  TimerWheel(@Nullable Lookahead lookahead, int pageCount) {
+    pages = Stream.generate(Page::new).limit(pageCount).toList();
     this.lookahead = lookahead;
   }
 
@@ -77,7 +83,7 @@ public final class TimerWheel {
     long pageDistance = timeMs / PAGE_MS - nowMs / PAGE_MS;
     if (pageDistance < 2) {
       getBucket(Math.max(timeMs, nowMs)).add(task);
-    } else if (pageDistance < PAGE_COUNT) {
+    } else if (pageDistance < pages.size()) {
       Page page = getPage(timeMs);
       page.tasks.add(task);
       page.offsets.addInt((int) (timeMs % PAGE_MS));
@@ -142,6 +148,6 @@ public final class TimerWheel {
   }
 
   private Page getPage(long timeMs) {
-    return pages.get((int) (timeMs / PAGE_MS) & (PAGE_COUNT - 1));
+    return pages.get((int) (timeMs / PAGE_MS) & (pages.size() - 1));
   }
 }

@@ -66,8 +66,8 @@ public sealed interface TransferMessage {
       double bytesPerMs)
       implements TransferMessage {}
 
-  /** A change of {@link SourceRates}, for the table of the recipient's group. */
-  record SourceRate(long recipientId, long arrivalMs, long sourceId, int bytesPerMs)
+  /** A change of {@link SourceConditions}, for the table of the recipient's group. */
+  record SourceCondition(long recipientId, long arrivalMs, long sourceId, long bits)
       implements TransferMessage {
     @Override
     public int transferId() {

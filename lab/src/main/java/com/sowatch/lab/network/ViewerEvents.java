@@ -3,6 +3,7 @@ package com.sowatch.lab.network;
 import static java.util.Objects.requireNonNullElse;
 
 import com.sowatch.lab.scenario.Selector;
+import com.sowatch.lab.scenario.ServerEvent;
 import com.sowatch.lab.scenario.TimelineEvent;
 import com.sowatch.lab.scenario.ViewerEvent;
 import com.sowatch.lab.workload.ViewerProfile;
@@ -13,7 +14,12 @@ import java.util.random.RandomGenerator;
 /** Applies the timeline's viewer events to one host group. */
 final class ViewerEvents {
   private static final int MAX_REPLACEMENT_DRAW_COUNT = 1_000;
-  private static final int SOURCE_CHECK_INTERVAL_MS = 1_000;
+
+  /** By then, the other groups have published the conditions that an event changes. */
+  private static final int POLL_DELAY_MS = 200;
+
+  private static final int POLL_STEP_MS = 2;
+  private static final int POLL_STEP_COUNT = 1_000;
 
   private final HostGroup group;
   private final World world;
@@ -31,23 +37,26 @@ final class ViewerEvents {
         group.wheel.schedule(
             world.scenario().getStartMs(event), nowMs -> selectViewers(viewerEvent, nowMs));
       }
-      if (world.scenario().protocolViewerShare() > 0) {
-        long spanMs = event instanceof ViewerEvent spread ? spread.over().toMillis() : 0;
-        for (long offsetMs = 0; offsetMs <= spanMs; offsetMs += SOURCE_CHECK_INTERVAL_MS) {
-          group.wheel.schedule(
-              world.scenario().getStartMs(event) + offsetMs + SOURCE_CHECK_INTERVAL_MS,
-              this::checkEmulatedSources);
-        }
+      if (world.scenario().protocolViewerShare() > 0
+          && (event instanceof ViewerEvent || event instanceof ServerEvent)) {
+        group.wheel.schedule(
+            world.scenario().getStartMs(event) + POLL_DELAY_MS,
+            nowMs -> pollProtocolViewers(List.copyOf(group.viewers), 0, nowMs));
       }
     }
   }
 
-  /** A viewer that emulates transfers would otherwise notice a fault at its next exchange only. */
-  private void checkEmulatedSources(long nowMs) {
-    for (ViewerHost viewer : List.copyOf(group.viewers)) {
-      if (viewer.downlink.hasLostEmulatedSource()) {
+  /** Spreads the polls over 2 s. Without one, a viewer sees a new fault at its next exchange. */
+  private void pollProtocolViewers(List<ViewerHost> viewers, int step, long nowMs) {
+    for (int i = step; i < viewers.size(); i += POLL_STEP_COUNT) {
+      ViewerHost viewer = viewers.get(i);
+      if (viewer.isProtocolViewer && viewer.listIndex >= 0 && nowMs >= viewer.pauseEndMs) {
         viewer.poll(nowMs);
       }
+    }
+    if (step + 1 < POLL_STEP_COUNT) {
+      group.wheel.schedule(
+          nowMs + POLL_STEP_MS, timeMs -> pollProtocolViewers(viewers, step + 1, timeMs));
     }
   }
 
@@ -55,7 +64,11 @@ final class ViewerEvents {
     for (ViewerHost viewer : group.viewers) {
       if (isMatch(event.select(), viewer, startMs)
           && random.nextDouble() < event.select().share()) {
-        scheduleEvent(event, viewer, startMs + random.nextLong(event.over().toMillis() + 1));
+        long timeMs = startMs + random.nextLong(event.over().toMillis() + 1);
+        scheduleEvent(event, viewer, timeMs);
+        if (event instanceof ViewerEvent.Leave) {
+          viewer.announceDeparture(timeMs, startMs);
+        }
       }
     }
   }

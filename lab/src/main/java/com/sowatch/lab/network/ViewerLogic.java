@@ -3,7 +3,6 @@ package com.sowatch.lab.network;
 import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.Transfer;
-import com.sowatch.client.logic.TransferEmulator;
 import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.client.logic.ViewerEnvironment;
 import com.sowatch.client.logic.ViewerSettings;
@@ -82,8 +81,6 @@ public interface ViewerLogic {
   }
 
   default void onCopyGranted(Title title, long nowMs) {}
-
-  default void emulateTransfers(TransferEmulator.Environment environment) {}
 
   void setSlotCount(int slotCount, long nowMs);
 

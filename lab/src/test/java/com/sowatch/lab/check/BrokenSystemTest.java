@@ -69,7 +69,7 @@ class BrokenSystemTest {
     assertThat(measurements.getTotal(Metric.UNANSWERED_NEEDS)).isZero();
     assertThat(measurements.getTotal(Metric.AUDITS)).isGreaterThan(100);
     assertThat(measurements.getTotal(Metric.CHECKED_LISTINGS)).isGreaterThan(1_000);
-    assertThat(measurements.getTotal(Metric.COMPUTED_TRANSFERS)).isGreaterThan(1_000);
+    assertThat(measurements.getTotal(Metric.COMPUTED_PIECES)).isGreaterThan(1_000);
     assertThat(measurements.getTotal(Metric.PIECES)).isZero();
     assertThat(measurements.getTotal(Metric.TRANSFERS)).isZero();
   }

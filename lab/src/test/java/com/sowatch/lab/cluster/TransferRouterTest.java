@@ -42,7 +42,7 @@ final class TransferRouterTest {
     List<TransferMessage> messages =
         List.of(
             new TransferMessage.Limit(recipientId, 7, 1, 2, 3),
-            new TransferMessage.SourceRate(recipientId, 7, 2, 1_250),
+            new TransferMessage.SourceCondition(recipientId, 7, 2, 1_250),
             new TransferMessage.Limit(recipientId, 7, 1, 2, 4));
     messages.forEach(message -> source.openPort(0).sendMessage(5, message));
 

@@ -59,13 +59,11 @@ final class ProtocolViewerTest {
   }
 
   @Test
-  void mostPiecesOfProtocolViewersAreEmulatedOrComputed() {
-    long emulatedCount = MIXED.at("/totals/emulated_pieces").asLong();
-    long computedCount = MIXED.at("/totals/computed_transfers").asLong();
-
-    assertThat(emulatedCount + computedCount)
-        .isGreaterThan(FULL.at("/totals/transfers").asLong() / 2);
-    assertThat(emulatedCount).isGreaterThan(computedCount);
+  void protocolViewersGetAsManyPiecesWithoutTransfers() {
+    assertThat(
+            MIXED.at("/totals/computed_pieces").asDouble()
+                + MIXED.at("/totals/transfers").asDouble())
+        .isCloseTo(FULL.at("/totals/transfers").asDouble(), withinPercentage(10));
   }
 
   @Test

@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sowatch.lab.check.RecorderSettings;
 import com.sowatch.lab.check.RunRecorder;
 import com.sowatch.lab.check.TestScenarios;
+import com.sowatch.lab.network.SourceConditions.Condition;
+import com.sowatch.lab.network.SourceConditions.Fault;
 import com.sowatch.lab.workload.ViewerProfile.Behaviour;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,10 +18,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Runs four host groups as two processes, each of which has one table. */
-final class SourceRatesTest implements HostRuntime {
+final class SourceConditionsTest implements HostRuntime {
   private static final int GROUP_COUNT = 4;
 
-  private final List<SourceRates> tables = List.of(new SourceRates(2), new SourceRates(2));
+  private final List<SourceConditions> tables =
+      List.of(new SourceConditions(2), new SourceConditions(2));
   private final List<HostGroup> groups = new ArrayList<>();
   private long nowMs;
 
@@ -43,50 +45,63 @@ final class SourceRatesTest implements HostRuntime {
   }
 
   @Test
-  void everyTableHasTheRatesOfExactlyTheHealthySources() {
-    List<ViewerHost> viewers =
+  void everyTableHasTheRateAndTheFaultOfEachSource() {
+    List<ViewerHost> sources =
         groups.stream()
             .flatMap(group -> group.viewers.stream())
-            .filter(viewer -> viewer.session.endMs() > nowMs + Timing.LEASE_MS + 1_000)
+            .filter(
+                viewer -> viewer.profile.slotCount() > 0 && viewer.session.endMs() > nowMs + 1_000)
             .toList();
 
-    assertThat(viewers).anyMatch(viewer -> viewer.profile.behaviour() == Behaviour.CORRUPT);
-    assertThat(viewers).allSatisfy(viewer -> assertRate(viewer, isHealthySource(viewer)));
+    assertThat(sources).anyMatch(viewer -> viewer.profile.behaviour() == Behaviour.CORRUPT);
+    for (ViewerHost source : sources) {
+      assertThat(tables).allMatch(table -> table.getCondition(source.peerId).bytesPerMs() > 0);
+      switch (source.profile.behaviour()) {
+        case NORMAL -> assertFault(source, nowMs, Fault.NONE);
+        case CORRUPT -> assertFault(source, nowMs, Fault.CORRUPT);
+        case UNREACHABLE -> assertFault(source, nowMs, Fault.UNREACHABLE);
+        default -> {}
+      }
+    }
   }
 
   @Test
-  void departureRemovesTheRate() {
+  void departureMakesTheSourceUnreachable() {
     ViewerHost source = findSource(100_000, Long.MAX_VALUE);
 
     source.leave(false, nowMs);
     runFor(10);
 
-    assertRate(source, false);
+    assertFault(source, nowMs, Fault.UNREACHABLE);
   }
 
   @Test
-  void rateEndsBeforeTheSessionDoes() {
+  void endOfTheSessionIsKnownInAdvance() {
     ViewerHost source = findSource(nowMs + 10_000, 90_000);
 
-    runFor(source.session.endMs() - 3_000 - nowMs);
-
-    assertRate(source, false);
+    assertFault(source, source.session.endMs() - SourceConditions.TIME_UNIT_MS, Fault.NONE);
+    assertFault(source, source.session.endMs(), Fault.UNREACHABLE);
   }
 
   @Test
-  void pauseRemovesTheRateUntilItsLeasesHaveExpired() {
+  void pauseMakesTheSourceUnreachableUntilItEnds() {
     ViewerHost source = findSource(100_000, Long.MAX_VALUE);
 
     source.pause(nowMs + 1_000, nowMs);
-    runFor(1_000 + Timing.LEASE_MS);
-    assertRate(source, false);
-    runFor(10);
+    runFor(500);
+    assertFault(source, nowMs, Fault.UNREACHABLE);
+    runFor(600);
 
-    assertRate(source, true);
+    assertFault(source, nowMs, Fault.NONE);
+    assertFault(source, source.session.endMs(), Fault.UNREACHABLE);
   }
 
-  private void assertRate(ViewerHost source, boolean isExpected) {
-    assertThat(tables).allMatch(table -> (table.getBytesPerMs(source.peerId) > 0) == isExpected);
+  private void assertFault(ViewerHost source, long timeMs, Fault expected) {
+    for (SourceConditions table : tables) {
+      Condition condition = table.getCondition(source.peerId);
+      boolean isActive = condition.startMs() <= timeMs && timeMs < condition.endMs();
+      assertThat(isActive ? condition.fault() : Fault.NONE).isEqualTo(expected);
+    }
   }
 
   private ViewerHost findSource(long minEndMs, long maxEndMs) {
@@ -111,7 +126,7 @@ final class SourceRatesTest implements HostRuntime {
   }
 
   @Override
-  public SourceRates getSourceRates() {
+  public SourceConditions getSourceConditions() {
     return tables.get(groups.size() / 2);
   }
 
