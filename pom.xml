@@ -42,6 +42,7 @@
     <sowatch.style.skip>false</sowatch.style.skip>
     <sbe.version>1.38.1</sbe.version>
     <junit.version>6.1.3</junit.version>
+    <teavm.version>0.16.0</teavm.version>
     <jmh.version>1.37</jmh.version>
   </properties>
 

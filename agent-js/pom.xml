@@ -11,18 +11,29 @@
   </parent>
 
   <artifactId>sowatch-agent-js</artifactId>
-  <description>The viewer's logic, compiled to JavaScript.</description>
+  <description>The viewer's logic, compiled to JavaScript and bundled into the package in web/.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
-    <teavm.version>0.16.0</teavm.version>
+    <!-- Not earlier, since the style checks run process-classes beside the tests. -->
+    <sowatch.trace.phase>process-test-classes</sowatch.trace.phase>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>com.sowatch</groupId>
       <artifactId>sowatch-agent</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.teavm</groupId>
+      <artifactId>teavm-jso</artifactId>
+      <version>${teavm.version}</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.teavm</groupId>
@@ -38,19 +49,48 @@
         <groupId>org.teavm</groupId>
         <artifactId>teavm-maven-plugin</artifactId>
         <version>${teavm.version}</version>
+        <configuration>
+          <optimizationLevel>ADVANCED</optimizationLevel>
+          <!-- Explicit checks of null references and array bounds would add 7 kB in gzip. -->
+          <strict>false</strict>
+        </configuration>
         <executions>
           <execution>
-            <!-- Not earlier, since the style checks run process-classes beside the tests. -->
-            <phase>process-test-classes</phase>
+            <phase>${sowatch.trace.phase}</phase>
             <goals>
               <goal>compile</goal>
             </goals>
             <configuration>
               <mainClass>com.sowatch.js.TraceScenario</mainClass>
               <targetFileName>trace.js</targetFileName>
-              <optimizationLevel>ADVANCED</optimizationLevel>
-              <!-- As on the JVM, null references and array bounds are checked. -->
-              <strict>true</strict>
+            </configuration>
+          </execution>
+          <execution>
+            <id>browser-agent</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>compile</goal>
+            </goals>
+            <configuration>
+              <mainClass>com.sowatch.js.browser.BrowserAgent</mainClass>
+              <targetFileName>agent.js</targetFileName>
+              <jsModuleType>ES2015</jsModuleType>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>bundle-package</id>
+            <phase>package</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>${project.basedir}/../web/scripts/bundle</executable>
             </configuration>
           </execution>
         </executions>

@@ -166,6 +166,21 @@
           <name>!quick</name>
         </property>
       </activation>
+      <!-- The archive includes the browser package, and the static analysis its Java sources. -->
+      <dependencies>
+        <dependency>
+          <groupId>com.sowatch</groupId>
+          <artifactId>sowatch-agent-js</artifactId>
+          <version>${project.version}</version>
+          <scope>provided</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.teavm</groupId>
+          <artifactId>teavm-jso</artifactId>
+          <version>${teavm.version}</version>
+          <scope>provided</scope>
+        </dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>

@@ -20,6 +20,8 @@
         <include>docs/**</include>
         <include>examples/**</include>
         <include>scenarios/**</include>
+        <include>web/README.md</include>
+        <include>web/dist/**</include>
       </includes>
     </fileSet>
   </fileSets>

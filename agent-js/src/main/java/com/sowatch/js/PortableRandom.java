@@ -4,10 +4,10 @@ import com.sowatch.protocol.Hashing;
 import java.util.random.RandomGenerator;
 
 /** SplitMix64. It defines its own bounded draws, since those of the class libraries differ. */
-final class PortableRandom implements RandomGenerator {
+public final class PortableRandom implements RandomGenerator {
   private long state;
 
-  PortableRandom(int seed) {
+  public PortableRandom(long seed) {
     state = Hashing.mixBits(seed);
   }
 

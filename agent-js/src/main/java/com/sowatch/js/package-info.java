@@ -1,2 +1,2 @@
-/** What is compiled to JavaScript. For now that is a scenario that checks the compiled logic. */
+/** A scenario that checks the logic after its compilation to JavaScript. */
 package com.sowatch.js;

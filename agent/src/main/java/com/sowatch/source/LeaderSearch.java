@@ -62,6 +62,10 @@ final class LeaderSearch {
     target = leader;
   }
 
+  Endpoint getLeader() {
+    return leader;
+  }
+
   Route getRoute() {
     return route;
   }

@@ -1,5 +1,6 @@
 package com.sowatch.source;
 
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.RangeSet;
@@ -75,6 +76,10 @@ public final class TrackerLink {
     schedule = new SendSchedule(budget, nowMs);
     dormancy = new Dormancy(schedule, share, random);
     outageThreshold = random.nextInt(MIN_OUTAGE_EVIDENCE, 2 * MIN_OUTAGE_EVIDENCE + 1);
+  }
+
+  public Endpoint getLeader() {
+    return search.getLeader();
   }
 
   public int getShardId() {

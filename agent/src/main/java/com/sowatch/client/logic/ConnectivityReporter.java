@@ -36,6 +36,7 @@ final class ConnectivityReporter implements TrackerTransport {
   private @Nullable KeyFingerprint keyFingerprint;
   private @Nullable Endpoint localEndpoint;
   private @Nullable Endpoint mappedEndpoint;
+  private @Nullable Reachability browserReachability;
   private long nextLocalCheckMs;
   private boolean hasUdpTransfers = true;
   private boolean isTranslated;
@@ -55,7 +56,16 @@ final class ConnectivityReporter implements TrackerTransport {
     hasUdpTransfers = false;
   }
 
+  /** A probe would classify the gateway, so a browser's class comes from STUN. */
+  void setBrowserReachability(Reachability reachability) {
+    isReportDue |= browserReachability != null && browserReachability != reachability;
+    browserReachability = reachability;
+  }
+
   Reachability getReachability() {
+    if (browserReachability != null) {
+      return browserReachability;
+    }
     return hasUdpTransfers ? classifier.getReachability() : Reachability.UDP_BLOCKED;
   }
 
@@ -113,7 +123,7 @@ final class ConnectivityReporter implements TrackerTransport {
   }
 
   long poll(TrackerDirectory directory, long nowMs) {
-    return classifier.poll(directory, nowMs);
+    return browserReachability == null ? classifier.poll(directory, nowMs) : Long.MAX_VALUE;
   }
 
   private void updateLocalEndpoint(long nowMs) {

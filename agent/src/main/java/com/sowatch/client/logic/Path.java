@@ -16,6 +16,9 @@ public final class Path {
   private @Nullable Relay relay;
   private @Nullable Object attachment;
 
+  /** The peer's latest lease, whose shard forwards signals. */
+  long leaseId;
+
   public Path(
       long sourceId, Endpoint endpoint, @Nullable KeyFingerprint keyFingerprint, boolean isTcp) {
     this.sourceId = sourceId;

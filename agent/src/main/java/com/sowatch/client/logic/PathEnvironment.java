@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  * call back into the viewer's logic. The defaults suit a network without NAT or handshakes.
  */
 public interface PathEnvironment {
+  /** Returns whether {@link #openPath} traverses NAT by itself. See {@link SignalExchange}. */
+  default boolean usesWebRtc() {
+    return false;
+  }
+
   default void sendProbe(Endpoint tracker, Probe probe) {}
 
   /**

@@ -35,6 +35,9 @@ public final class PeerConnector {
   /** Covers a lost handshake packet. */
   private static final int DIAL_TIMEOUT_MS = 2_000;
 
+  /** Covers both ends' gathering, the handshakes of ICE, DTLS and SCTP, and one lost packet. */
+  private static final int WEBRTC_TIMEOUT_MS = 4_000;
+
   private final PathEnvironment environment;
   private Assignment assignment;
   private State state = State.FAILED;
@@ -103,6 +106,9 @@ public final class PeerConnector {
 
   void setAssignment(Assignment newAssignment) {
     assignment = newAssignment;
+    if (path != null) {
+      path.leaseId = assignment.ticket().leaseId();
+    }
     if (path != null && assignment.relay() != null) {
       path.setRelay(assignment.relay());
       environment.renewPath(path);
@@ -125,6 +131,10 @@ public final class PeerConnector {
     wasOpen = false;
     isNoticeWithheld = false;
     rendezvousMs = 2 * trackerRoundTripMs + 350;
+    if (environment.usesWebRtc()) {
+      dial(assignment.endpoint(), State.DIALING, nowMs + rendezvousMs + WEBRTC_TIMEOUT_MS);
+      return;
+    }
     if (assignment.pathKind() == PathKind.RENDEZVOUS) {
       environment.sendPunch(assignment.endpoint(), assignment.ticket().leaseId(), true);
     }
@@ -246,6 +256,7 @@ public final class PeerConnector {
     closePath();
     boolean isTcp = assignment.pathKind() == PathKind.TCP;
     path = new Path(assignment.sourceId(), endpoint, assignment.keyFingerprint(), isTcp);
+    path.leaseId = assignment.ticket().leaseId();
     path.setRelay(assignment.relay());
     if (environment.openPath(path)) {
       setState(State.OPEN, Long.MAX_VALUE);

@@ -278,6 +278,17 @@ public final class ViewerAgent {
     connectivity.disableUdpTransfers();
   }
 
+  /** Sets a browser's class. Call it before the first poll, and again when the class changes. */
+  public void setBrowserReachability(Reachability reachability) {
+    connectivity.setBrowserReachability(reachability);
+  }
+
+  /** Returns the presumed leader of a shard, or null if the viewer has no link to that shard. */
+  public @Nullable Endpoint findLeader(int shardId) {
+    TrackerLink link = client.findLink(shardId);
+    return link == null ? null : link.getLeader();
+  }
+
   /** Returns the class that the viewer reports. A tracker overrides it for an HTTPS exchange. */
   public Reachability getReachability() {
     return connectivity.getReachability();

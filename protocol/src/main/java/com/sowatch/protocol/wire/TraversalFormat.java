@@ -1,7 +1,5 @@
 package com.sowatch.protocol.wire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Hint;
 import com.sowatch.protocol.KeyFingerprint;
@@ -88,8 +86,8 @@ final class TraversalFormat {
             ? new Endpoint(0, 0, 0)
             : new Endpoint(local.high(), local.low(), local.port()));
     Fields.encodeFingerprint(encoder.fingerprint(), signal.fingerprint());
-    byte[] fragment = signal.usernameFragment().getBytes(UTF_8);
-    byte[] password = signal.password().getBytes(UTF_8);
+    byte[] fragment = encodeAscii(signal.usernameFragment());
+    byte[] password = encodeAscii(signal.password());
     return encoder
         .putUsernameFragment(fragment, 0, fragment.length)
         .putPassword(password, 0, password.length)
@@ -118,8 +116,25 @@ final class TraversalFormat {
             ? null
             : new Signal.LocalCandidate(local.addressHigh(), local.addressLow(), local.port()),
         fingerprint,
-        new String(fragment, UTF_8),
-        new String(password, UTF_8));
+        decodeAscii(fragment),
+        decodeAscii(password));
+  }
+
+  /** A {@code Charset} would add 2 kB to the browser's bundle. {@link Signal} allows only ASCII. */
+  private static byte[] encodeAscii(String text) {
+    byte[] bytes = new byte[text.length()];
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = (byte) text.charAt(i);
+    }
+    return bytes;
+  }
+
+  private static String decodeAscii(byte[] bytes) {
+    var text = new StringBuilder(bytes.length);
+    for (byte symbol : bytes) {
+      text.append((char) Byte.toUnsignedInt(symbol));
+    }
+    return text.toString();
   }
 
   private int encodeHint(Hint hint, MutableDirectBuffer buffer) {

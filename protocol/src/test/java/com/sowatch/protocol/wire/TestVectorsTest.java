@@ -123,6 +123,27 @@ class TestVectorsTest {
   }
 
   @Test
+  void clientFormatGivesThePlaintextsOfTheCodec() throws RejectedException {
+    Exchange exchange = ExchangeJson.decodeExchange(findCodeBlock("json").getBytes(UTF_8));
+    AccessPass pass = AccessPass.parse(vectors.get("access_pass"));
+    var cipher = new DatagramCipher(new NonceSequence(0, 1));
+    var format = new ClientFormat();
+
+    byte[] request = format.encodeExchange(exchange, pass, getBytes("token").remaining());
+    credential.token().encode(cipher.startHeader(Datagrams.TO_TRACKER));
+    cipher.startPlaintext().putBytes(0, request, 0, request.length);
+    assertThat(cipher.sealDatagram(credential.sessionKey(), request.length, 0))
+        .isEqualTo(getBytes("request_v1"));
+
+    cipher.loadDatagram(getBytes("reply"), Datagrams.TO_CLIENT).getLong();
+    var opened = cipher.openDatagram(credential.sessionKey());
+    byte[] reply = new byte[opened.capacity()];
+    opened.getBytes(0, reply, 0, reply.length);
+    assertThat(format.decodeMessage(reply))
+        .isEqualTo(new ClientCodec().openReply(credential.sessionKey(), getBytes("reply")));
+  }
+
+  @Test
   void shardsMatch() {
     var directory = new TrackerDirectory(1, Collections.nCopies(12, List.of()));
 

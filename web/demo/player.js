@@ -1,0 +1,45 @@
+// The page of `sowatch cluster up` and `sowatch demo --web`.
+const parameters = new URLSearchParams(location.search);
+const title = parameters.get("title");
+const video = document.querySelector("video");
+
+function showStatistics(statistics) {
+  const { peerBytes, serverBytes, originBytes, uploadedBytes } = statistics;
+  const peerShare = peerBytes / (peerBytes + serverBytes + originBytes) || 0;
+  const formatBytes = (byteCount) => `${(byteCount / 1e6).toFixed(1)} MB`;
+  const rows = {
+    "Peer share": `${Math.round(100 * peerShare)}%`,
+    "From peers": formatBytes(peerBytes),
+    "From servers and origins": formatBytes(serverBytes + originBytes),
+    Uploaded: formatBytes(uploadedBytes),
+    "Given to the player, also from the cache": formatBytes(statistics.deliveredBytes),
+    "Late pieces": `${statistics.latePieceCount} of ${statistics.pieceCount}`,
+    "Rejected transfers": statistics.rejectedTransferCount,
+  };
+  document.querySelector("meter").value = peerShare;
+  document.querySelector("table").innerHTML = Object.entries(rows)
+    .map(([name, value]) => `<tr><th>${name}</th><td>${value}</td></tr>`)
+    .join("");
+}
+
+async function playTitle() {
+  const status = document.querySelector("#status");
+  const { account_url: accountUrl } = await (await fetch("settings.json")).json();
+  const hls = new Hls();
+  const sowatch = new Sowatch({ accountUrl, title });
+  if (parameters.has("viewer")) {
+    (await import("./report.js")).startReports(parameters, sowatch, hls, video);
+  }
+  sowatch.on("state", ({ state, error }) => {
+    status.textContent = `Sowatch is ${state}${error ? `: ${error.message}` : ""}`;
+  });
+  sowatch.attachHls(hls);
+  hls.loadSource(sowatch.url);
+  hls.attachMedia(video);
+  setInterval(() => showStatistics(sowatch.getStatistics()), 250);
+}
+
+if (title) {
+  document.querySelector("input").value = title;
+  await playTitle();
+}

@@ -1,0 +1,132 @@
+import { isRefusal, SowatchError } from "./errors.js";
+import type { Settings } from "./options.js";
+import { limitWait, startTimer } from "./timers.js";
+
+/** JSON has an i64 as a decimal string or as a number. */
+type Long = string | number;
+
+/** See docs/pieces.md. */
+export interface Descriptor {
+  title: { id: number; byte_count: Long; piece_bytes: number; piece_duration_ms: number };
+  manifest_digest: string;
+  trackers: { routing_version: Long; shard_replicas: string[][] };
+  servers: { server_id: Long; endpoint: string }[];
+  access_pass: string;
+  join_delay_ms?: number;
+  state_version?: Long;
+  tree?: { digest: string; header_bytes: number };
+  origins?: { urls: string[]; signature_tag: string; metadata_url: string };
+}
+
+export interface WebSettings {
+  gateway_urls: string[];
+  server_url: string;
+}
+
+export interface CredentialGrant {
+  credential: string;
+  validity_seconds: number;
+  descriptor?: Descriptor;
+}
+
+/** `isStale` means that no tracker has recently confirmed the service's catalogue. */
+export interface AccountResponse<Body> {
+  body: Body;
+  isStale: boolean;
+}
+
+/** The service has rejected the JWT, and also the one that replaced it. */
+export class LoginError extends SowatchError {}
+
+const REQUEST_TIMEOUT_MS = 10_000;
+const TOKEN_TIMEOUT_MS = 5_000;
+
+export class AccountClient {
+  private token: string | undefined;
+
+  constructor(private readonly settings: Settings) {}
+
+  async fetchWebSettings(): Promise<WebSettings> {
+    return (await readResponse<WebSettings>(await this.sendRequest("v1/web-settings", {}))).body;
+  }
+
+  /** The previous credential keeps the peer id. */
+  fetchCredential(
+    previous: string | undefined,
+    includesDescriptor: boolean,
+  ): Promise<AccountResponse<CredentialGrant>> {
+    const query = includesDescriptor ? `?${this.formatQuery()}` : "";
+    return this.callService("POST", `v1/credentials${query}`, previous);
+  }
+
+  /** A renewal passes `titleId`, since another encode may have taken the name. */
+  fetchDescriptor(credential: string, titleId?: number): Promise<AccountResponse<Descriptor>> {
+    const query = this.formatQuery() + (titleId === undefined ? "" : `&id=${titleId}`);
+    return this.callService("GET", `v1/descriptor?${query}`, credential);
+  }
+
+  private formatQuery(): string {
+    return `title=${encodeURIComponent(this.settings.title)}`;
+  }
+
+  private async callService<Body>(
+    method: string,
+    path: string,
+    credential: string | undefined,
+    isTokenRejected = false,
+  ): Promise<AccountResponse<Body>> {
+    await this.updateToken(isTokenRejected);
+    const headers = {
+      ...(credential === undefined ? {} : { Authorization: `Bearer ${credential}` }),
+      ...(this.token === undefined ? {} : { "Sowatch-Login": this.token }),
+    };
+    try {
+      return await readResponse<Body>(await this.sendRequest(path, { method, headers }));
+    } catch (error) {
+      if (error instanceof LoginError && !isTokenRejected && this.settings.getToken) {
+        return this.callService(method, path, credential, true);
+      }
+      throw error;
+    }
+  }
+
+  /** During an outage of the login provider, the service accepts the previous token. */
+  private async updateToken(isRejected: boolean): Promise<void> {
+    const { getToken } = this.settings;
+    if (getToken) {
+      const token = Promise.resolve(isRejected).then(getToken);
+      this.token = (await limitWait(token, TOKEN_TIMEOUT_MS).catch(() => undefined)) ?? this.token;
+    }
+  }
+
+  private async sendRequest(path: string, request: RequestInit): Promise<Response> {
+    const controller = new AbortController();
+    startTimer(() => controller.abort(), REQUEST_TIMEOUT_MS);
+    const url = new URL(path, this.settings.accountUrl);
+    try {
+      return await fetch(url, { ...request, signal: controller.signal });
+    } catch (error) {
+      const message = `cannot reach the account service at ${url.origin}: ${String(error)}`;
+      throw new SowatchError("unavailable", message);
+    }
+  }
+}
+
+async function readResponse<Body>(response: Response): Promise<AccountResponse<Body>> {
+  const { status } = response;
+  if (response.ok) {
+    return {
+      body: (await response.json()) as Body,
+      isStale: response.headers.has("Sowatch-Stale"),
+    };
+  }
+  const body = (await response.json().catch(() => null)) as {
+    error?: string;
+    code?: string;
+  } | null;
+  const message = `the account service answered ${status}: ${body?.error ?? response.statusText}`;
+  if (status === 401 && body?.code === "login_rejected") {
+    throw new LoginError("refused", message, status);
+  }
+  throw new SowatchError(isRefusal(status) ? "refused" : "unavailable", message, status);
+}

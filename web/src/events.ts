@@ -1,0 +1,80 @@
+import type { SowatchError } from "./errors.js";
+
+/** `bypassed` means that the player loads from `url` by itself. */
+export type State = "starting" | "active" | "bypassed" | "refused" | "unavailable" | "closed";
+
+export type SourceKind = "peer" | "server" | "origin";
+
+/** The totals since the start of the page. */
+export interface Statistics {
+  /** Bytes received from each kind of source, including those that were rejected or not played. */
+  peerBytes: number;
+  serverBytes: number;
+  originBytes: number;
+  uploadedBytes: number;
+  /** Verified bytes that the player was given, from any source or from the cache. */
+  deliveredBytes: number;
+  /** Requests that the player made by itself. Their bytes are not counted. */
+  bypassedRequestCount: number;
+  pieceCount: number;
+  latePieceCount: number;
+  /** Transfers that failed verification. */
+  rejectedTransferCount: number;
+}
+
+export interface Events {
+  state: { state: State; error: SowatchError | undefined };
+  /** The viewer has joined, first or after an interruption. */
+  join: { peerId: string; titleId: number; cachedPieceCount: number };
+  gateway: { url: string; isConnected: boolean };
+  /** A tracker's list of sources has arrived. */
+  list: { mapVersion: string; sourceIds: string[] };
+  transfer: {
+    piece: number;
+    source: SourceKind;
+    sourceId: string;
+    byteCount: number;
+    durationMs: number;
+    outcome: "verified" | "rejected" | "failed" | "cancelled";
+  };
+  piece: { piece: number; isLate: boolean };
+  /** An upload has ended. `concurrentCount` is how many were running at its start, with itself. */
+  upload: {
+    titleId: number;
+    piece: number;
+    byteCount: number;
+    isComplete: boolean;
+    concurrentCount: number;
+  };
+}
+
+/** Counts statistics and delivers events. */
+export class Recorder {
+  readonly statistics: Statistics = {
+    peerBytes: 0,
+    serverBytes: 0,
+    originBytes: 0,
+    uploadedBytes: 0,
+    deliveredBytes: 0,
+    bypassedRequestCount: 0,
+    pieceCount: 0,
+    latePieceCount: 0,
+    rejectedTransferCount: 0,
+  };
+
+  private readonly target = new EventTarget();
+
+  addListener<Type extends keyof Events>(
+    type: Type,
+    listener: (event: Events[Type]) => void,
+  ): () => void {
+    const wrapper = (event: Event) => listener((event as CustomEvent<Events[Type]>).detail);
+    this.target.addEventListener(type, wrapper);
+    return () => this.target.removeEventListener(type, wrapper);
+  }
+
+  /** Listeners run later, since they may call back while the agent is running. */
+  emitEvent<Type extends keyof Events>(type: Type, detail: Events[Type]): void {
+    queueMicrotask(() => this.target.dispatchEvent(new CustomEvent(type, { detail })));
+  }
+}

@@ -1,0 +1,121 @@
+import type Hls from "hls.js";
+import type { HlsConfig, Loader, LoaderCallbacks, LoaderConfiguration } from "hls.js";
+import type { LoaderContext, LoaderStats } from "hls.js";
+import type { Bytes } from "./bytes.js";
+import { convertError } from "./errors.js";
+import type { Viewer } from "./viewer.js";
+
+/** The agent prefetches beyond this from peers. A longer buffer would be filled from servers. */
+const MAX_BUFFER_SECONDS = 12;
+
+/** Makes `hls` load through `viewer`, and through its earlier loader what `viewer` declines. */
+export function attachHls(viewer: Viewer, hls: Hls): void {
+  const { loader: FallbackLoader, maxMaxBufferLength } = hls.config;
+  hls.config.loader = class extends SowatchLoader {
+    constructor(config: HlsConfig) {
+      super(viewer, new FallbackLoader(config));
+    }
+  };
+  if (hls.userConfig.maxMaxBufferLength === undefined) {
+    const limitBuffer = () => {
+      hls.config.maxMaxBufferLength =
+        viewer.state === "bypassed" ? maxMaxBufferLength : MAX_BUFFER_SECONDS;
+    };
+    viewer.recorder.addListener("state", limitBuffer);
+    limitBuffer();
+  }
+  hls.on((hls.constructor as typeof Hls).Events.DESTROYING, () => viewer.close());
+}
+
+class SowatchLoader implements Loader<LoaderContext> {
+  context: LoaderContext | null = null;
+
+  /** The fallback's, since hls.js keeps a reference before the request's route is known. */
+  readonly stats: LoaderStats;
+
+  private readonly controller = new AbortController();
+
+  /** Set while Sowatch is loading. */
+  private callbacks: LoaderCallbacks<LoaderContext> | undefined;
+
+  constructor(
+    private readonly viewer: Viewer,
+    private readonly fallback: Loader<LoaderContext>,
+  ) {
+    this.stats = fallback.stats;
+  }
+
+  load(
+    context: LoaderContext,
+    config: LoaderConfiguration,
+    callbacks: LoaderCallbacks<LoaderContext>,
+  ): void {
+    const { stats } = this;
+    const { signal } = this.controller;
+    this.context = context;
+    this.callbacks = callbacks;
+    stats.loading.start = performance.now();
+    const recordProgress = (byteCount: number, totalBytes: number) => {
+      stats.loading.first ||= performance.now();
+      stats.loaded = byteCount;
+      stats.total = totalBytes;
+    };
+    // hls.js gives 0 to 0 for a whole file.
+    const range = context.rangeEnd
+      ? { offset: context.rangeStart, endOffset: context.rangeEnd }
+      : {};
+    this.viewer.loadFile(context.url, { ...range, signal, onProgress: recordProgress }).then(
+      (file) => {
+        this.callbacks = undefined;
+        if (signal.aborted) {
+          return;
+        }
+        if (!file) {
+          stats.loading.start = stats.loading.first = stats.loaded = 0;
+          this.fallback.load(context, config, callbacks);
+          return;
+        }
+        recordProgress(file.bytes.length, file.bytes.length);
+        stats.loading.end = performance.now();
+        const data = decodeBody(file.bytes, context.responseType);
+        callbacks.onProgress?.(stats, context, data as string | ArrayBuffer, null);
+        callbacks.onSuccess({ url: file.url, data, code: 200 }, stats, context, null);
+      },
+      (thrown: unknown) => {
+        this.callbacks = undefined;
+        if (!signal.aborted) {
+          const { code, status, message } = convertError(thrown);
+          // hls.js repeats a request after a status from 500, but not after a refusal.
+          const isFinal = code === "refused" || code === "not_found";
+          callbacks.onError({ code: isFinal ? status : 503, text: message }, context, null, stats);
+        }
+      },
+    );
+  }
+
+  abort(): void {
+    const { callbacks, context } = this;
+    this.callbacks = undefined;
+    this.controller.abort();
+    if (callbacks && context) {
+      this.stats.aborted = true;
+      callbacks.onAbort?.(this.stats, context, null);
+    } else {
+      this.fallback.abort();
+    }
+  }
+
+  destroy(): void {
+    this.callbacks = undefined;
+    this.controller.abort();
+    this.fallback.destroy();
+  }
+}
+
+function decodeBody(bytes: Bytes, responseType: string): string | ArrayBuffer | object {
+  if (responseType === "arraybuffer") {
+    return bytes.buffer;
+  }
+  const text = new TextDecoder().decode(bytes);
+  return responseType === "json" ? (JSON.parse(text) as object) : text;
+}

@@ -1,0 +1,52 @@
+import type Hls from "hls.js";
+import type { Events, State, Statistics } from "./events.js";
+import { attachHls } from "./hls.js";
+import { resolveOptions, type Options } from "./options.js";
+import { Viewer } from "./viewer.js";
+
+export { SowatchError, type ErrorCode } from "./errors.js";
+export type { Events, SourceKind, State, Statistics } from "./events.js";
+export type { Options } from "./options.js";
+
+/** Plays one title with the help of peers, and serves them the cache. */
+export class Sowatch {
+  private readonly viewer: Viewer;
+
+  /** Starts to open the title. Throws if an option is invalid. */
+  constructor(options: Options) {
+    this.viewer = new Viewer(resolveOptions(options));
+  }
+
+  /** The URL for the player: the option `url`, or else a placeholder. */
+  get url(): string {
+    return this.viewer.url;
+  }
+
+  get state(): State {
+    return this.viewer.state;
+  }
+
+  /** Call it before `hls.loadSource`. Destroying `hls` closes this instance. */
+  attachHls(hls: Hls): void {
+    attachHls(this.viewer, hls);
+  }
+
+  getStatistics(): Statistics {
+    return { ...this.viewer.recorder.statistics };
+  }
+
+  /** Returns a function that removes the listener. */
+  on<Type extends keyof Events>(type: Type, listener: (event: Events[Type]) => void): () => void {
+    return this.viewer.recorder.addListener(type, listener);
+  }
+
+  /** Turning uploads off also ends those that are running. */
+  setUploadsEnabled(isEnabled: boolean): void {
+    this.viewer.setUploadsEnabled(isEnabled);
+  }
+
+  /** Leaves the swarm. The cache stays for the next page. */
+  close(): void {
+    this.viewer.close();
+  }
+}

@@ -1,0 +1,3 @@
+import { Sowatch, SowatchError } from "./index.js";
+
+Object.assign(globalThis, { Sowatch, SowatchError });
