@@ -118,8 +118,13 @@ final class ControlServer {
 
   /** Returns whether this node leads the control group and accepts writes. */
   boolean isLeader() {
+    return getOpenTerm() != 0;
+  }
+
+  /** Returns the term in which this node accepts writes, or 0. */
+  long getOpenTerm() {
     Voter current = voter;
-    return current != null && current.isOpen();
+    return current != null && current.isOpen() ? current.openTerm : 0;
   }
 
   /** Returns whether this node leads the control group, with or without accepting writes yet. */

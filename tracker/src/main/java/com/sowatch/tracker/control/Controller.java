@@ -4,10 +4,8 @@ import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.core.routing.SplitPlanner;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.replication.Replica;
-import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.map.ControlMapCluster;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +40,6 @@ final class Controller implements AutoCloseable {
   private final ControlSettings settings;
   private final ControlStore store;
   private final ControlServer server;
-  private final ControlRecovery recovery;
   private final Setting<Layout> layout;
   private final NodeReporter reporter;
   private final NodeRpc rpc;
@@ -57,6 +54,7 @@ final class Controller implements AutoCloseable {
   private UnusableReplicaDetector unusableReplicas;
   private VoterPlanner voterPlanner;
   private List<Integer> leaderHints = List.of();
+  private long term;
   private long nextPollMs = Long.MIN_VALUE;
   private long nextSuccessorPlanMs = Long.MIN_VALUE;
   private long nextReachabilityCheckMs;
@@ -73,7 +71,6 @@ final class Controller implements AutoCloseable {
     this.settings = settings;
     this.store = store;
     server = store.getServer();
-    recovery = new ControlRecovery(settings, server, rpc);
     this.layout = layout;
     this.reporter = reporter;
     this.rpc = rpc;
@@ -85,19 +82,15 @@ final class Controller implements AutoCloseable {
 
   void runStep() throws IOException, InterruptedException {
     long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-    if (!server.isElected() || nowMs < nextPollMs) {
+    long openTerm = server.getOpenTerm();
+    if (openTerm == 0 || nowMs < nextPollMs || !layout.hasValue()) {
       return;
     }
-    Collection<Integer> nodeIds =
-        layout.hasValue() ? layout.getValue().getMemberIds() : settings.seedIds();
-    SortedMap<Integer, NodeReport> reports = reporter.collectReports(nodeIds, leaderHints);
-    if (!server.isLeader()) {
-      nextReachabilityCheckMs = nowMs + REACHABILITY_INTERVAL_MS;
-      beginTerm(reports);
+    if (openTerm != term) {
+      beginTerm(openTerm, nowMs);
     }
-    if (!layout.hasValue()) {
-      return;
-    }
+    SortedMap<Integer, NodeReport> reports =
+        reporter.collectReports(layout.getValue().getMemberIds(), leaderHints);
     var view = new ClusterView(layout.getValue(), reports);
     leaderHints = view.findShardLeaderIds();
     nextPollMs = nowMs + POLL_INTERVAL_MS;
@@ -146,20 +139,14 @@ final class Controller implements AutoCloseable {
     commands.shutdownNow();
   }
 
-  private void beginTerm(Map<Integer, NodeReport> reports)
-      throws IOException, InterruptedException {
+  private void beginTerm(long openTerm, long nowMs) {
+    term = openTerm;
+    nextReachabilityCheckMs = nowMs + REACHABILITY_INTERVAL_MS;
     lastSeenMs.clear();
     observedAddition = null;
     splitPlanner = new SplitPlanner();
     unusableReplicas = new UnusableReplicaDetector(settings.replacementTimeout());
     voterPlanner = new VoterPlanner(settings.replacementTimeout());
-    try {
-      recovery.openLeadership(reports);
-      reporter.termProblem = "";
-    } catch (ReplicationException e) {
-      reporter.termProblem = String.valueOf(e.getMessage());
-      throw e;
-    }
   }
 
   private List<Integer> chooseSuccessors(ClusterView view, long nowMs) {
