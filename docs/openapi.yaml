@@ -644,6 +644,34 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/policy/peers:
+    put:
+      summary: Turn all peer traffic on or off.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PeerSwitch'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/rollout:
+    put:
+      summary: Set the share of viewers that use peers.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Rollout'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/policy/copy-budget:
     put:
       summary: Set how much peers may copy inside their ISPs.
@@ -746,6 +774,29 @@ paths:
   /v1/policy/server-only-isps/{name}:
     put:
       summary: Turn peer delivery off for an ISP.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Undo that.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/server-only-titles/{name}:
+    put:
+      summary: Turn peer delivery off for a title and its replacements.
       parameters:
         - $ref: '#/components/parameters/RequestId'
         - $ref: '#/components/parameters/BaseRevision'
@@ -1261,6 +1312,14 @@ components:
       type: object
       properties:
         server_price: {type: number}
+    PeerSwitch:
+      type: object
+      properties:
+        is_enabled: {type: boolean}
+    Rollout:
+      type: object
+      properties:
+        rollout_percent: {type: integer}
     CopyBudget:
       type: object
       properties:
@@ -1277,6 +1336,12 @@ components:
         excluded_source_ids: {type: array, items: {$ref: '#/components/schemas/Int64'}}
         withdrawn_title_ids: {type: array, items: {type: integer}}
         server_only_isps: {type: array, items: {type: string}}
+        peers:
+          type: object
+          properties:
+            is_enabled: {type: boolean}
+            rollout_percent: {type: integer}
+            server_only_titles: {type: array, items: {type: string}}
         drained_group_names: {type: array, items: {type: string}}
         copy_budget_percent: {type: integer}
         traversal: {type: string, enum: ['on', 'off', blind]}

@@ -108,7 +108,7 @@ Replication changed after e6f5d66d, so four tests ran again on 9bbc0362, and pas
 | `core/status_reports_live_servers_down` | Setup failed, then passed on f3ef0b13 | Probably starvation. As `status` started beside five JVMs on one core, one tracker lost both its groups to elections, which took under a second |
 | `origins/survives_outages:s3` | Setup failed, then passed | A harness bug. Two concurrent SeaweedFS processes had the same Unix socket paths in `/tmp`, and the second could not create its bucket. Each now has a private `/tmp`, and the three bucket tests passed at the same time |
 
-**The burst of `check_scripted_promises`.** Of 150 heartbeats, 99 to 115 must pass; 54, 73 and 96 did, and the rest got no reply. A queue older than 50 ms is served newest first, and a shard ignores a sender's exchanges that a later one has superseded.
+**The burst of `check_scripted_promises`.** Of 150 heartbeats, 99 to 115 must pass; 54, 73 and 96 did, and the rest got no reply. A queue older than 50 ms is served newest first, and a shard ignores a sender's exchanges that a later one has superseded. The sequence numbers of the replies confirm it: 3 to 70, then 150 to 152. Once the tracker was warm, 101 passed.
 Without the concurrent checks, five bursts passed 101 or 102 each. With the leader paused for 100 ms, one of three bursts gave the same symptom: 86 passed, the last heartbeat among them, and none was limited.
 So the limiter is right, and the cold trackers presumably queue for over 50 ms under the 1,500 joins of another check. The test passed at ec80c67f on a quieter machine. Whether cold trackers have become slower was not measured: run both commits on idle cores.
 It is not listed as an expected failure, which would hide its ten other checks.

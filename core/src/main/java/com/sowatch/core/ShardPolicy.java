@@ -23,7 +23,8 @@ public record ShardPolicy(
     Set<String> serverOnlyIsps,
     Set<String> drainedGroupNames,
     Traversal traversal,
-    Integer copyBudgetPercent) {
+    Integer copyBudgetPercent,
+    PeerPolicy peers) {
   public static final ShardPolicy DEFAULT =
       new ShardPolicy(2, Set.of(), Set.of(), Set.of(), Set.of());
 
@@ -38,6 +39,7 @@ public record ShardPolicy(
     // A stored policy may precede these settings.
     traversal = Objects.requireNonNullElse(traversal, Traversal.ON);
     copyBudgetPercent = Objects.requireNonNullElse(copyBudgetPercent, 0);
+    peers = Objects.requireNonNullElse(peers, PeerPolicy.DEFAULT);
     Arguments.checkRange("copyBudgetPercent", copyBudgetPercent, 0, 100);
   }
 
@@ -54,7 +56,8 @@ public record ShardPolicy(
         serverOnlyIsps,
         drainedGroupNames,
         Traversal.ON,
-        0);
+        0,
+        PeerPolicy.DEFAULT);
   }
 
   public boolean excludesSource(long sourceId) {
@@ -69,7 +72,8 @@ public record ShardPolicy(
         serverOnlyIsps,
         drainedGroupNames,
         newTraversal,
-        copyBudgetPercent);
+        copyBudgetPercent,
+        peers);
   }
 
   public ShardPolicy withCopyBudgetPercent(int percent) {
@@ -80,7 +84,20 @@ public record ShardPolicy(
         serverOnlyIsps,
         drainedGroupNames,
         traversal,
-        percent);
+        percent,
+        peers);
+  }
+
+  public ShardPolicy withPeers(PeerPolicy newPeers) {
+    return new ShardPolicy(
+        serverPrice,
+        excludedSourceIds,
+        withdrawnTitleIds,
+        serverOnlyIsps,
+        drainedGroupNames,
+        traversal,
+        copyBudgetPercent,
+        newPeers);
   }
 
   public ShardPolicy withWithdrawnTitleIds(Set<Integer> titleIds) {
@@ -91,6 +108,7 @@ public record ShardPolicy(
         serverOnlyIsps,
         drainedGroupNames,
         traversal,
-        copyBudgetPercent);
+        copyBudgetPercent,
+        peers);
   }
 }

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,7 +22,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The operator's levers on ranking. Each prints the resulting policy. */
-@Command(name = "policy", description = "Drain servers, block peers, withdraw titles, set prices.")
+@Command(
+    name = "policy",
+    description = "Roll peers out, drain servers, withdraw titles, set prices.")
 public final class PolicyCommand {
   /** The options of a lever that can be undone. */
   static final class LeverOptions {
@@ -29,6 +33,21 @@ public final class PolicyCommand {
 
     @Mixin final AdminOptions admin = new AdminOptions();
     @Mixin final OutputOptions output = new OutputOptions();
+  }
+
+  /** The title or the ISP that {@code peers} applies to. */
+  static final class PeerScope {
+    @Option(names = "--title", paramLabel = "NAME", description = "Only this title.")
+    @Nullable String title;
+
+    @Option(names = "--isp", paramLabel = "ISP", description = "Only this ISP of the network map.")
+    String isp = "";
+
+    String formatPath() {
+      return title == null
+          ? "/v1/policy/server-only-isps/" + AdminClient.encodeText(isp)
+          : "/v1/policy/server-only-titles/" + AdminClient.encodeText(title);
+    }
   }
 
   @Command(name = "show", description = "Print the current policy.")
@@ -103,7 +122,44 @@ public final class PolicyCommand {
     }
   }
 
-  @Command(name = "disable-peers", description = "Serve an ISP's viewers from servers only.")
+  @Command(
+      name = "peers",
+      description = "Turn peer traffic on or off: all of it, or that of one title or ISP.")
+  void switchPeers(
+      @Parameters(paramLabel = "on|off") String state,
+      @ArgGroup @Nullable PeerScope scope,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException {
+    if (!List.of("on", "off").contains(state)) {
+      throw new IllegalArgumentException("the state is \"" + state + "\"; expected on or off");
+    }
+    boolean isEnabled = state.equals("on");
+    try (AdminClient client = admin.createClient()) {
+      printPolicy(
+          scope == null
+              ? client.sendJson(
+                  "PUT", "/v1/policy/peers", Map.of("is_enabled", isEnabled), JsonNode.class)
+              : client.sendJson(
+                  isEnabled ? "DELETE" : "PUT", scope.formatPath(), Map.of(), JsonNode.class),
+          output);
+    }
+  }
+
+  @Command(name = "rollout", description = "Enable peers for a stable share of the viewers.")
+  void setRollout(
+      @Parameters(paramLabel = "PERCENT", description = "0 to 100. The others use no peer.")
+          int percent,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException {
+    try (AdminClient client = admin.createClient()) {
+      var request = new PolicyRoutes.RolloutRequest(percent);
+      printPolicy(client.sendJson("PUT", "/v1/policy/rollout", request, JsonNode.class), output);
+    }
+  }
+
+  @Command(name = "disable-peers", description = "The same as `peers off --isp ISP`.")
   void disablePeers(
       @Parameters(paramLabel = "ISP", description = "An ISP of the network map.") String name,
       @Mixin LeverOptions options)

@@ -17,6 +17,7 @@ import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.tracker.Tracker;
 import com.sowatch.tracker.TrackerConfig;
@@ -35,6 +36,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
 
 /** The three trackers of {@link ReleasedData} in this process, moved to free ports. */
 final class ReleasedCluster implements AutoCloseable {
@@ -152,5 +154,11 @@ final class ReleasedCluster implements AutoCloseable {
             HttpResponse.BodyHandlers.ofByteArray());
     assertThat(response.statusCode()).isEqualTo(200);
     return ExchangeJson.decodeReply(response.body());
+  }
+
+  /** An upgrade must leave peers on for every viewer. */
+  static JsonNode addDefaultPeers(JsonNode releasedPolicy) {
+    String peers = "{\"is_enabled\": true, \"rollout_percent\": 100, \"server_only_titles\": []}";
+    return releasedPolicy.asObject().set("peers", Json.MAPPER.readTree(peers));
   }
 }

@@ -187,7 +187,7 @@ class SecondReleaseDataTest {
 
   private void checkPolicy(ReleasedCluster cluster) throws IOException {
     assertThat(cluster.client.getJson("/v1/policy", JsonNode.class))
-        .isEqualTo(readServedJson("policy"));
+        .isEqualTo(ReleasedCluster.addDefaultPeers(readServedJson("policy")));
   }
 
   private List<TitleRecord> readServedRecords() {

@@ -255,7 +255,9 @@ class ThirdReleaseDataTest {
                 cluster.client.getJson("/v1/policy", JsonNode.class), Object.class))
         .usingRecursiveComparison()
         .ignoringCollectionOrder()
-        .isEqualTo(Json.MAPPER.convertValue(readServedJson("policy"), Object.class));
+        .isEqualTo(
+            Json.MAPPER.convertValue(
+                ReleasedCluster.addDefaultPeers(readServedJson("policy")), Object.class));
   }
 
   private List<TitleRecord> readRecords(String name) {

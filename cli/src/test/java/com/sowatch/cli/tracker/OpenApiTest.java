@@ -325,6 +325,8 @@ class OpenApiTest {
     callRoute("PUT /v1/policy/server-price", "{'server_price':2.5}");
     callRoute("PUT /v1/policy/traversal", "{'traversal':'on'}");
     callRoute("PUT /v1/policy/copy-budget", "{'copy_budget_percent':0}");
+    callRoute("PUT /v1/policy/peers", "{'is_enabled':true}");
+    callRoute("PUT /v1/policy/rollout", "{'rollout_percent':100}");
     for (String method : List.of("PUT", "DELETE")) {
       for (String lever :
           List.of(
@@ -332,6 +334,7 @@ class OpenApiTest {
               "excluded-sources/5?force=true",
               "drained-groups/a:2",
               "withdrawn-titles/film",
+              "server-only-titles/film",
               "server-only-isps/a")) {
         callRoutes(method + " /v1/policy/" + lever, "GET /v1/policy");
       }

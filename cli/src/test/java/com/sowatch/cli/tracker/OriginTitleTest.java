@@ -164,6 +164,37 @@ class OriginTitleTest {
   }
 
   @Test
+  void peerIsListedOnlyWhileEverySwitchAllowsIt() throws Exception {
+    publishFilm("");
+    startAccountService("");
+    assertSegments(openFilm(UnaryOperator.identity()), 0, SEGMENT_COUNT);
+    waitUntilPeerIsListed(true);
+
+    single.runner.runCommand("policy", "peers", "off", "--title=film");
+    waitUntilPeerIsListed(false);
+    single.runner.runCommand("policy", "peers", "on", "--title=film");
+    waitUntilPeerIsListed(true);
+    single.runner.runCommand("policy", "peers", "off");
+    waitUntilPeerIsListed(false);
+    single.runner.runCommand("policy", "peers", "on");
+    waitUntilPeerIsListed(true);
+    assertThat(single.runner.runCommand("policy", "rollout", 0)).contains("rollout_percent: 0");
+    waitUntilPeerIsListed(false);
+
+    assertThat(single.runner.tryCommand("policy", "rollout", 101).errors()).contains("0 to 100");
+    assertThat(single.runner.tryCommand("policy", "peers", "off", "--title=typo").errors())
+        .contains("typo");
+  }
+
+  private void waitUntilPeerIsListed(boolean isListed) {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> single.runner.runCommand("explain", "film", "127.0.0.1"),
+            text -> text.contains("No live source") != isListed);
+  }
+
+  @Test
   void viewerGetsARenewedToken() throws Exception {
     publishFilm("");
     Path token = Files.writeString(directory.resolve("token"), "token=first");

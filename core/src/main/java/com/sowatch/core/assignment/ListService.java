@@ -31,7 +31,16 @@ public final class ListService {
     public static final Answer NONE = new Answer(null, List.of(), null);
 
     /** It outlasts two intervals of a polling viewer. */
-    public static final Answer USE_ORIGIN = refuse(RefusalReason.USE_ORIGIN, 10_000);
+    private static final Refusal USE_ORIGIN = new Refusal(RefusalReason.USE_ORIGIN, 10_000);
+
+    public Answer withOriginAdvice() {
+      return new Answer(null, extensions, USE_ORIGIN);
+    }
+
+    /** Returns whether it takes the viewer's leases on peers away, without a list. */
+    public boolean endsLeases() {
+      return !extensions.isEmpty() && extensions.getFirst().endPiece() == 0;
+    }
 
     static Answer refuse(RefusalReason reason, int retryAfterMs) {
       return new Answer(null, List.of(), new Refusal(reason, retryAfterMs));
@@ -49,6 +58,7 @@ public final class ListService {
   private final Locator locator;
   private final Ranker ranker;
   private final Assigner assigner;
+  private final PeerCutoff cutoff;
   private Set<Integer> withdrawnTitleIds = Set.of();
 
   /** The highest version that any leader of this shard has served. */
@@ -57,7 +67,12 @@ public final class ListService {
   private long warmUpEndMs;
 
   public ListService(
-      ShardTable table, MemberTables tables, Locator locator, Ranker ranker, Assigner assigner) {
+      ShardTable table,
+      MemberTables tables,
+      Locator locator,
+      Ranker ranker,
+      Assigner assigner,
+      PeerCutoff cutoff) {
     writer = tables.writer;
     supplies = tables.supplies;
     playbacks = tables.playbacks;
@@ -65,6 +80,7 @@ public final class ListService {
     this.locator = locator;
     this.ranker = ranker;
     this.assigner = assigner;
+    this.cutoff = cutoff;
     table.forEachRecord(
         ShardTable.Kind.MAP_VERSION, (_, value) -> committedMapVersion = value.getLong());
     recordMapVersion();
@@ -125,12 +141,15 @@ public final class ListService {
           : Answer.refuse(RefusalReason.DEFERRED, (int) Math.min(2_000, warmUpEndMs - nowMs));
     }
     IntArrayList selected = assigner.selectLeases(viewer, demand, swarm, purpose, nowMs);
-    if (isHeartbeat && (selected.isEmpty() || assigner.isUnchanged(viewer, selected, nowMs))) {
-      return Answer.NONE;
-    }
     if (selected.isEmpty()) {
-      return Answer.refuse(
-          RefusalReason.NO_SOURCE, isWarmingUp ? SHORT_RETRY_MS : NO_SOURCE_RETRY_MS);
+      int retryMs = isWarmingUp ? SHORT_RETRY_MS : NO_SOURCE_RETRY_MS;
+      return new Answer(
+          null,
+          cutoff.endLeases(viewer, nowMs),
+          isHeartbeat ? null : new Refusal(RefusalReason.NO_SOURCE, retryMs));
+    }
+    if (isHeartbeat && assigner.isUnchanged(viewer, selected, nowMs)) {
+      return Answer.NONE;
     }
     return new Answer(
         assigner.issueList(viewer, demand, selected, mapVersion, nowMs), List.of(), null);

@@ -110,8 +110,15 @@ public final class SwarmRegistry {
   }
 
   public boolean isServerOnly(int peer) {
-    return !serverOnlyIsps.isEmpty()
-        && serverOnlyIsps.containsGroup(locator.getTopology(), locator.locateMember(peer));
+    return (policy.peers().computeAllowedPercent() < 100
+            && !policy.peers().allowsViewer(members.getPeerId(peer)))
+        || (!serverOnlyIsps.isEmpty()
+            && serverOnlyIsps.containsGroup(locator.getTopology(), locator.locateMember(peer)));
+  }
+
+  /** Returns whether {@code viewer} may fetch that title from no peer. */
+  public boolean isServerOnly(int viewer, int titleId) {
+    return isServerOnly(viewer) || !policy.peers().allowsTitle(titleId);
   }
 
   /** Such peers stay out of the indexes, where they would exhaust a search. */

@@ -255,7 +255,7 @@ public final class SourceSearch {
     bestPeer = NONE;
     bestScore = scoreLimit;
     firstPiece = ranker.getDemand().firstPiece();
-    if (swarms.isServerOnly(ranker.getViewer())) {
+    if (ranker.isViewerServerOnly()) {
       return NONE;
     }
     if (!isClaimable) {

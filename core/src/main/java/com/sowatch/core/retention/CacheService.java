@@ -140,8 +140,12 @@ public final class CacheService {
     ShardPolicy previous = swarms.replacePolicy(policy);
     Set<String> ispNames = policy.serverOnlyIsps();
     // Peers that are not dormant leave with their heartbeats, so a new leader needs no pass.
+    int percentRise =
+        policy.peers().computeAllowedPercent() - previous.peers().computeAllowedPercent();
+    boolean isChanged = percentRise != 0 || !ispNames.equals(previous.serverOnlyIsps());
     if (!ispNames.containsAll(previous.serverOnlyIsps())
-        || (dormant.getTrieCount() > 0 && !ispNames.equals(previous.serverOnlyIsps()))) {
+        || percentRise > 0
+        || (dormant.getTrieCount() > 0 && isChanged)) {
       members.forEachMember(member -> updateIndexes(member, nowMs));
     }
     Stream.concat(previous.excludedSourceIds().stream(), policy.excludedSourceIds().stream())

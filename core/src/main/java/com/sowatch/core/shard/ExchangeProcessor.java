@@ -206,12 +206,12 @@ final class ExchangeProcessor {
     }
     if (answer.refusal() != null && answer.refusal().reason() == RefusalReason.NO_SOURCE) {
       services.caches.planWake(viewer, demand, nowMs);
-      return ListService.Answer.USE_ORIGIN;
+      return answer.withOriginAdvice();
     }
     // Each heartbeat that finds no source renews the advice, so the viewer sends nothing else.
-    return answer.equals(ListService.Answer.NONE) && tables.leases.getFirst(viewer) == Rows.NONE
-        ? ListService.Answer.USE_ORIGIN
-        : answer;
+    boolean hasNoSource =
+        answer.equals(ListService.Answer.NONE) && tables.leases.getFirst(viewer) == Rows.NONE;
+    return hasNoSource || answer.endsLeases() ? answer.withOriginAdvice() : answer;
   }
 
   private int takeDemandWeight(int source, long nowMs) {

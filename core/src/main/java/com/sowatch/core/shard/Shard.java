@@ -260,6 +260,7 @@ public final class Shard {
     services.caches.tick(nowMs);
     services.lifecycle.removeSilentMembers(nowMs);
     tables.hints.refillBudget(services.contactMonitor.countSparseSenders(nowMs), nowMs);
+    services.cutoff.sendHints(nowMs);
     services.upgrades.findUpgrades(nowMs);
   }
 
@@ -308,6 +309,7 @@ public final class Shard {
   public void setPolicy(ShardPolicy policy) {
     services.listService.setPolicy(policy);
     services.caches.setPolicy(policy, lastActiveMs);
+    services.cutoff.setPolicy(policy, lastActiveMs);
   }
 
   public void setCapacity(ShardCapacity newCapacity) {

@@ -7,6 +7,7 @@ import com.sowatch.core.assignment.HeartbeatScheduler;
 import com.sowatch.core.assignment.LeaseLedger;
 import com.sowatch.core.assignment.ListService;
 import com.sowatch.core.assignment.NoticeIssuer;
+import com.sowatch.core.assignment.PeerCutoff;
 import com.sowatch.core.assignment.UpgradeFinder;
 import com.sowatch.core.assignment.UsageProcessor;
 import com.sowatch.core.index.Indexes;
@@ -29,6 +30,7 @@ final class ShardServices {
   final LeaseLedger ledger;
   final UsageProcessor usageProcessor;
   final NoticeIssuer notices;
+  final PeerCutoff cutoff;
   final ListService listService;
   final HeartbeatScheduler scheduler;
   final UpgradeFinder upgrades;
@@ -65,7 +67,8 @@ final class ShardServices {
     var ranker = new Ranker(tables, indexes);
     var search = new SourceSearch(tables, indexes, ranker);
     var assigner = new Assigner(tables, indexes.swarms(), ranker, search, ledger, authenticator);
-    listService = new ListService(table, tables, indexes.locator(), ranker, assigner);
+    cutoff = new PeerCutoff(tables, indexes.swarms());
+    listService = new ListService(table, tables, indexes.locator(), ranker, assigner, cutoff);
     scheduler = new HeartbeatScheduler(tables, ranker, indexes.servers(), random);
     upgrades = new UpgradeFinder(tables, indexes, ranker, listService);
     caches = new CacheService(shardId, table, tables, indexes, ranker, search, nowMs);

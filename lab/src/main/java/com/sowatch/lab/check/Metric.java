@@ -31,6 +31,8 @@ public enum Metric {
   CROSS_ISP_SERVER_BYTES,
   /** The part of the peers' bytes that passed through a relay. */
   RELAYED_BYTES,
+  /** The part of the peers' bytes that the operator's policy has forbidden for 20 s or more. */
+  FORBIDDEN_PEER_BYTES,
   /** The further crossings of bytes whose relay was in the ISP of neither end. */
   RELAY_DETOUR_BYTES,
   /** Received bytes that were not played: of failed copies, or unplayed at a seek or departure. */

@@ -2,6 +2,7 @@ package com.sowatch.lab.check;
 
 import com.sowatch.client.logic.Source;
 import com.sowatch.client.logic.Transfer;
+import com.sowatch.lab.scenario.ChangePeers;
 import com.sowatch.lab.workload.Geography;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.World;
@@ -182,6 +183,15 @@ public final class ViewerRecorder extends ClientRecorder {
     int from = PeerIds.getLocation(source.getSourceId());
     int to = PeerIds.getLocation(id);
     Relay relay = source.getRelay();
+    if (!source.isServer()
+        && !ChangePeers.allowsPeers(
+            world.scenario(),
+            nowMs,
+            id,
+            source.getSourceId(),
+            relay == null ? id : relay.relayId())) {
+      measurements.add(Metric.FORBIDDEN_PEER_BYTES, nowMs, receivedBytes);
+    }
     if (relay != null) {
       int via = PeerIds.getLocation(relay.relayId());
       Geography geography = world.geography();

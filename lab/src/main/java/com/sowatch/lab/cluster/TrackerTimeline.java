@@ -1,6 +1,7 @@
 package com.sowatch.lab.cluster;
 
 import com.sowatch.admin.ClusterStatus;
+import com.sowatch.lab.scenario.ChangePeers;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.TrackerEvent;
 import com.sowatch.lab.scenario.TrackerEvent.Disk;
@@ -69,6 +70,9 @@ final class TrackerTimeline {
   static void checkEvents(Scenario scenario) {
     if (!scenario.trackers().splitHotTitles()) {
       throw new IllegalArgumentException("cluster mode cannot turn split_hot_titles off");
+    }
+    if (scenario.timeline().stream().anyMatch(ChangePeers.class::isInstance)) {
+      throw new IllegalArgumentException("cluster mode cannot apply change_peers");
     }
     for (TrackerEvent event : listEvents(scenario)) {
       if (event instanceof TrackerEvent.SlowTrackerDisk

@@ -10,6 +10,7 @@ public sealed interface TimelineEvent
         ServerEvent,
         MapEvent,
         TrackerEvent,
+        ChangePeers,
         DegradeDatagrams,
         ReplayDatagrams {
   /** Returns the time from the start of scoring. */

@@ -64,7 +64,7 @@ final class TimelineValidator {
               event, "tracker", List.of(Integer.parseInt(text)), scenario.trackers().count());
         }
       }
-      case ArrivalEvent.JoinStorm _, DegradeDatagrams _, ReplayDatagrams _ -> {}
+      case ArrivalEvent.JoinStorm _, ChangePeers _, DegradeDatagrams _, ReplayDatagrams _ -> {}
     }
     if (event instanceof ViewerEvent.SwitchTitle titleSwitch) {
       validateTitle(event, titleSwitch.title());

@@ -2,6 +2,7 @@ package com.sowatch.lab.sim;
 
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
+import com.sowatch.core.PeerPolicy;
 import com.sowatch.core.Sender;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.routing.RoutingTable;
@@ -74,6 +75,7 @@ final class TrackerNode {
   private final Consumer<Datagram.Outbound> network;
   private final Consumer<Datagram.OutboundMessage> messageNetwork;
   private final List<SimulatedThread> threads = new ArrayList<>();
+  private PeerPolicy peerPolicy = PeerPolicy.DEFAULT;
   private @Nullable Double admissionLimit;
   private long pauseEndMs;
   private long trackerPartitionEndMs;
@@ -179,6 +181,11 @@ final class TrackerNode {
     }
   }
 
+  void setPeerPolicy(PeerPolicy policy) {
+    peerPolicy = policy;
+    context.policy = context.policy.withPeers(policy);
+  }
+
   void applyEvent(TrackerEvent event, long nowMs) {
     switch (event) {
       case TrackerEvent.KillTracker _, TrackerEvent.FillTrackerDisk _ -> isRunning = false;
@@ -218,6 +225,7 @@ final class TrackerNode {
     newContext.topology = topology;
     newContext.policy =
         createPolicy(world.scenario().trackers().serverPrice())
+            .withPeers(peerPolicy)
             .withTraversal(world.scenario().trackers().traversal())
             .withCopyBudgetPercent(world.scenario().trackers().copyBudgetPercent());
     threads.clear();

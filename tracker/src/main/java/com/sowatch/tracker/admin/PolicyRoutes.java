@@ -27,6 +27,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -55,6 +56,24 @@ public final class PolicyRoutes {
     public TraversalRequest {
       if (traversal == null) {
         throw new IllegalArgumentException("traversal is required");
+      }
+    }
+  }
+
+  /** The body that turns all peer traffic on or off. */
+  public record PeersRequest(Boolean isEnabled) {
+    public PeersRequest {
+      if (isEnabled == null) {
+        throw new IllegalArgumentException("is_enabled is required");
+      }
+    }
+  }
+
+  /** The body that sets the size of the cohort that uses peers. */
+  public record RolloutRequest(Integer rolloutPercent) {
+    public RolloutRequest {
+      if (rolloutPercent == null) {
+        throw new IllegalArgumentException("rollout_percent is required");
       }
     }
   }
@@ -91,6 +110,15 @@ public final class PolicyRoutes {
         "copy-budget",
         "copy_budget_percent",
         call -> call.readJson(CopyBudgetRequest.class).copyBudgetPercent);
+    addValueRoute(
+        http, "peers", "peers/is_enabled", call -> call.readJson(PeersRequest.class).isEnabled);
+    addValueRoute(
+        http,
+        "rollout",
+        "peers/rollout_percent",
+        call -> call.readJson(RolloutRequest.class).rolloutPercent);
+    addSetRoutes(
+        http, "server-only-titles/{name}", "peers/server_only_titles", this::parseTitleName);
     addSetRoutes(http, "excluded-sources/{id}", "excluded_source_ids", this::parseSourceId);
     addWithdrawalRoute(http, "PUT", TitleRecord.State.WITHDRAWN);
     addWithdrawalRoute(http, "DELETE", TitleRecord.State.AVAILABLE);
@@ -158,7 +186,7 @@ public final class PolicyRoutes {
     }
   }
 
-  /** Changes one field in the policy's JSON form, so that every lever shares this code. */
+  /** Changes the value at the path {@code field} of the policy's JSON form, for every lever. */
   private ShardPolicy updateField(
       WriteGuard guard, String subject, String field, Function<JsonNode, Object> change)
       throws InterruptedException {
@@ -168,7 +196,11 @@ public final class PolicyRoutes {
             "policy/" + subject,
             old -> {
               ObjectNode tree = Json.MAPPER.valueToTree(old);
-              tree.set(field, Json.MAPPER.valueToTree(change.apply(tree.required(field))));
+              JsonPointer path = JsonPointer.compile("/" + field);
+              tree.withObject(path.head())
+                  .set(
+                      path.last().getMatchingProperty(),
+                      Json.MAPPER.valueToTree(change.apply(tree.requiredAt(path))));
               try {
                 return Json.MAPPER.treeToValue(tree, ShardPolicy.class);
               } catch (JacksonException e) {
@@ -205,6 +237,16 @@ public final class PolicyRoutes {
                   : ", and it is not excluded"));
     }
     return Long.toString(id);
+  }
+
+  /** A mistyped name would silently have no effect. */
+  private String parseTitleName(HttpCall call) throws HttpError, InterruptedException {
+    Set<String> names = readLatestPolicy().peers().serverOnlyTitles();
+    String name = catalogue.resolveName(call.getPathParameter("name"));
+    if (!names.contains(name) && catalogue.listRecords(name).isEmpty()) {
+      throw Routes.describeUnknownTitle(name);
+    }
+    return name;
   }
 
   /** The local copy may lack what was just added through another tracker. */

@@ -87,6 +87,7 @@ public final class ControlPlane implements AutoCloseable {
     reporter =
         new NodeReporter(
             settings.self(), host, dataPlane, store, layout, rpc, diskProbe, linkProbe);
+    var termOpener = new TermOpener(settings, store.getServer(), layout, reporter, rpc);
     controller = new Controller(settings, store, layout, reporter, rpc);
     duplicates = new DuplicateIdDetector(settings.self(), rpc);
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);
@@ -98,6 +99,7 @@ public final class ControlPlane implements AutoCloseable {
     tasks =
         List.of(
             reconciler,
+            new RepeatingTask("term-opener", STEP_INTERVAL, termOpener::runStep),
             new RepeatingTask("controller", STEP_INTERVAL, controller::runStep),
             new RepeatingTask("registration", Duration.ofMillis(500), this::registerNode),
             new RepeatingTask("announcer", Duration.ofMillis(500), this::announceNode),
@@ -303,9 +305,7 @@ public final class ControlPlane implements AutoCloseable {
     dataPlane.setRevokedSubjects(store.getRevocations().getSubjects());
     dataPlane.setContentTags(store.getCatalogueIndex().getContentTags());
     dataPlane.setTitleStates(store.getCatalogueIndex().getStateLog());
-    dataPlane.setPolicy(
-        policy.getValue().withWithdrawnTitleIds(store.getCatalogueIndex().getUnavailableIds()),
-        ageMs);
+    dataPlane.setPolicy(addTitleIds(policy.getValue()), ageMs);
     // After the policy, because the first routing table lets the data plane answer.
     RoutingTable newRouting = createRouting(current);
     if (!newRouting.equals(routing)) {
@@ -334,6 +334,19 @@ public final class ControlPlane implements AutoCloseable {
         hasDiscardedReplicas.set(true);
       }
     }
+  }
+
+  /** Shards know titles only by id. */
+  private ShardPolicy addTitleIds(ShardPolicy stored) {
+    CatalogueIndex index = store.getCatalogueIndex();
+    Set<Integer> serverOnlyIds =
+        stored.peers().serverOnlyTitles().stream()
+            .flatMap(name -> index.listRecords(name).stream())
+            .map(record -> record.entry().title().id())
+            .collect(Collectors.toSet());
+    return stored
+        .withWithdrawnTitleIds(index.getUnavailableIds())
+        .withPeers(stored.peers().withServerOnlyTitleIds(serverOnlyIds));
   }
 
   private RoutingTable createRouting(Setting.Revision<Layout> current) {
