@@ -53,7 +53,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   final Scheduler scheduler;
   final RuntimeObserver observer;
   final ClientTransport<D> transport;
-  private final int readPauseMs;
+  private final BatchInterval interval;
   private final LoadMeter meter;
   final AdmissionController admission;
   private final DatagramQueue<D> received;
@@ -88,7 +88,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     this.scheduler = scheduler;
     this.transport = transport;
     this.observer = observer;
-    readPauseMs = Math.clamp(maxReadPauseMs, 1, node.batchIntervalMs);
+    interval = new BatchInterval(node.batchIntervalMs, maxReadPauseMs);
     lastCycleMs = scheduler.readMs();
     meter = new LoadMeter(observer::onBusy, lastCycleMs);
     admission = new AdmissionController(meter, node.capacity, random, lastCycleMs);
@@ -265,7 +265,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
       received.discardViewers();
     }
     // A slow thread takes smaller groups, or its commits and its newest datagrams would wait.
-    double groupMs = (double) getBatchIntervalMs() / MAX_GROUP_COUNT_PER_READ;
+    double groupMs = (double) interval.getIntervalMs() / MAX_GROUP_COUNT_PER_READ;
     int groupSize = (int) Math.max(1, groupMs / meter.getRequestCostMs());
     for (int i = 0; i < MAX_GROUP_COUNT_PER_READ && !isReadUnfinished && !received.isEmpty(); i++) {
       received.handleGroup(groupSize, scheduler.readMs());
@@ -275,8 +275,8 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     boolean isDrained = received.isEmpty();
     if (isDrained) {
       // Before a pause, this is the last chance to fill the batch.
-      requestCycle(getReadPauseMs());
-    } else if (meter.getBacklogMs() >= getBatchIntervalMs()) {
+      requestCycle(interval.getReadPauseMs());
+    } else if (meter.getBacklogMs() >= interval.getIntervalMs()) {
       // A shorter backlog is one batch, which a cycle here would split into two.
       requestCycle(0);
     }
@@ -306,7 +306,9 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private void pauseReading(long nowMs) {
     // A follower fills no batch, and after a move its hint is on the path of each list.
     int pauseMs =
-        leaders.length == 0 ? Math.min(getReadPauseMs(), getReleaseIntervalMs()) : getReadPauseMs();
+        leaders.length == 0
+            ? Math.min(interval.getReadPauseMs(), getReleaseIntervalMs())
+            : interval.getReadPauseMs();
     long resumeMs = nowMs + pauseMs - Math.floorMod(scheduler.toSharedTime(nowMs), pauseMs);
     isReadPaused = true;
     transport.setReading(false);
@@ -321,17 +323,9 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
         resumeMs - nowMs);
   }
 
-  private int getBatchIntervalMs() {
-    return node.batchIntervalMs * admission.getBatchFactor();
-  }
-
   /** A follower's wake-ups fall with the square of the factor, to about those of a leader. */
   private int getReleaseIntervalMs() {
     return RELEASE_INTERVAL_MS * admission.getBatchFactor() * admission.getBatchFactor();
-  }
-
-  private int getReadPauseMs() {
-    return readPauseMs * admission.getBatchFactor();
   }
 
   private void handleDatagram(D datagram) {
@@ -402,7 +396,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   /** Runs a cycle now if one is due within {@code maxAdvanceMs}, else schedules it. */
   private void requestCycle(int maxAdvanceMs) {
     long nowMs = scheduler.readMs();
-    long delayMs = lastCycleMs + getBatchIntervalMs() - nowMs;
+    long delayMs = lastCycleMs + interval.getIntervalMs() - nowMs;
     if (delayMs <= maxAdvanceMs) {
       runCycle(nowMs);
     } else if (!isCycleScheduled) {
@@ -420,7 +414,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     isIdleTimerRunning = leaders.length > 0;
     if (isIdleTimerRunning) {
       long nowMs = scheduler.readMs();
-      int idleCycleMs = Math.max(IDLE_CYCLE_MS, 2 * getBatchIntervalMs());
+      int idleCycleMs = Math.max(IDLE_CYCLE_MS, 2 * interval.getIntervalMs());
       if (nowMs - lastCycleMs >= idleCycleMs) {
         runCycle(nowMs);
       }
@@ -437,6 +431,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
       admission.recordCpuTime(scheduler.readCpuMs(), nowMs);
     }
     admission.updateAdmission(nowMs);
+    interval.updateInterval(datagramRate, admission.getUtilization(), admission.getBatchFactor());
     for (ShardLeader leader : leaders) {
       leader.runCycle(admission.getAdmission(), nowMs);
     }

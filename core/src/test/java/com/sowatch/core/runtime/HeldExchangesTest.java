@@ -75,6 +75,7 @@ class HeldExchangesTest {
 
     @Override
     public void proposeRecords(byte[] records, Consumer<Boolean> callback) {
+      proposalCount++;
       scheduleTask(() -> callback.accept(true), commitDelayMs);
     }
 
@@ -102,6 +103,7 @@ class HeldExchangesTest {
   private LeaderHint hint = new LeaderHint(LEADER, false, 100);
   private long nowMs;
   private int commitDelayMs = 1;
+  private int proposalCount;
 
   HeldExchangesTest() {
     var context = new NodeContext(10, _ -> hint, 0);
@@ -242,6 +244,19 @@ class HeldExchangesTest {
     }
 
     assertThat(runtime.getLateShardIds().contains(0)).isEqualTo(isLate);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 100", "4, 62"})
+  void moderateLoadLowersTheRateOfProposals(int exchangesPerMs, int expectedCount) {
+    startLeader();
+    for (int step = 0; step < 3_000 * exchangesPerMs; step++) {
+      proposalCount = step == 2_000 * exchangesPerMs ? 0 : proposalCount;
+      submitHeartbeat(1 + step, Role.VIEWER);
+      runFor(step % exchangesPerMs == 0 ? 1 : 0);
+    }
+
+    assertThat(proposalCount).isCloseTo(expectedCount, within(2));
   }
 
   @Test
