@@ -4,7 +4,7 @@ info:
   version: 0.4.0
   description: >
     The admin API, and the exchange over HTTPS. Any tracker answers any request.
-    `x-access` is the least role that an operation needs: public, account, server, or by default operator.
+    `x-access` is the least role that an operation needs: public, service (a web gateway), account, server, or by default operator.
     Source ids are strings, and so is any integer beyond 2^53.
 
     A write is acknowledged once a majority of the control group has it on disk. After a timeout or 503,
@@ -97,7 +97,7 @@ paths:
   /v1/trackers:
     get:
       summary: The admin URL of every member.
-      x-access: account
+      x-access: service
       responses:
         '200':
           description: OK
@@ -176,7 +176,7 @@ paths:
   /v1/directory:
     get:
       summary: The datagram addresses of every shard, its leader first.
-      x-access: account
+      x-access: service
       responses:
         '200':
           description: OK

@@ -12,3 +12,7 @@ health_address: 10.0.1.1:7411
 health_tls:
   certificate_file: /etc/sowatch/server-tls.pem
   key_file: /etc/sowatch/server-tls.key
+# For browsers: a certificate for the hosts of the account service's server_url.
+# web_tls:
+#   certificate_file: /etc/sowatch/web-tls.pem
+#   key_file: /etc/sowatch/web-tls.key

@@ -119,3 +119,25 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: Backups have stopped. The policy and the maps have no other copy outside the trackers.}
+  - name: web gateways that fill up, and one without replies
+    interval: 1m
+    input_series:
+      - {series: 'sowatch_web_gateway_max_connections{instance="a"}', values: 100x20}
+      - {series: 'sowatch_web_gateway_max_connections{instance="b"}', values: 100x20}
+      - {series: 'sowatch_web_gateway_connections{instance="a"}', values: 50x9 60x10}
+      - {series: 'sowatch_web_gateway_connections{instance="b"}', values: 50x20}
+      - {series: 'sowatch_web_gateway_datagrams_total{instance="a", outcome="to_tracker"}', values: 0+600x20}
+      - {series: 'sowatch_web_gateway_datagrams_total{instance="a", outcome="to_browser"}', values: 0+600x9 5400x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: SowatchWebGatewaysNearlyFull}
+      - {eval_time: 9m, alertname: SowatchWebGatewayReachesNoTracker}
+      - eval_time: 16m
+        alertname: SowatchWebGatewaysNearlyFull
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: The other web gateways could not take the browsers of one that fails.}
+      - eval_time: 16m
+        alertname: SowatchWebGatewayReachesNoTracker
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, outcome: to_browser}
+            exp_annotations: {summary: The trackers do not answer a.}

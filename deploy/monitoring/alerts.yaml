@@ -189,12 +189,43 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} answers from its cache, and learns of no new or withdrawn title."
+  - name: sowatch-web-gateways
+    rules:
+      - alert: SowatchAllWebGatewaysDown
+        expr: max(up{job="sowatch-web-gateway"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No web gateway answers, so browsers fetch only from servers and origins."
+      - alert: SowatchWebGatewaysNearlyFull
+        expr: >
+          sum(sowatch_web_gateway_connections)
+          > sum(sowatch_web_gateway_max_connections) - max(sowatch_web_gateway_max_connections)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The other web gateways could not take the browsers of one that fails."
+      - alert: SowatchWebGatewayReachesNoTracker
+        expr: >
+          sowatch_web_gateway_trackers_reachable == 0
+          or (rate(sowatch_web_gateway_datagrams_total{outcome="to_browser"}[2m]) == 0
+            and ignoring (outcome) rate(sowatch_web_gateway_datagrams_total{outcome="to_tracker"}[2m]) > 1)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The trackers do not answer {{ $labels.instance }}."
+      - alert: SowatchWebGatewayCredentialExpiring
+        expr: sowatch_web_gateway_credential_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will refuse browsers when its credential expires. Replace its credential_file."
   - name: sowatch-certificates
     rules:
       - record: sowatch:certificate_validity:days
         expr: >
           ((sowatch_tracker_certificate_expiry_timestamp_seconds
             or sowatch_server_certificate_expiry_timestamp_seconds
+            or sowatch_web_gateway_certificate_expiry_timestamp_seconds
             or sowatch_account_certificate_expiry_timestamp_seconds) - time()) / 86400
       - alert: SowatchCertificateExpiring
         expr: sowatch:certificate_validity:days < 30

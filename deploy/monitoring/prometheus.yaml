@@ -20,3 +20,9 @@ scrape_configs:
     tls_config: {ca_file: /etc/sowatch/account-tls.pem}
     static_configs:
       - targets: [10.0.0.4:7421]
+  # Remove this job if you serve no browsers.
+  - job_name: sowatch-web-gateway
+    scheme: https
+    tls_config: {ca_file: /etc/sowatch/server-tls.pem, server_name: sowatch-server}
+    static_configs:
+      - targets: [10.0.0.5:7431]

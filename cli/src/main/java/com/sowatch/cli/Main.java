@@ -9,6 +9,7 @@ import com.sowatch.cli.media.AccountCommand;
 import com.sowatch.cli.media.PublishCommand;
 import com.sowatch.cli.media.ServerCommand;
 import com.sowatch.cli.media.WatchCommand;
+import com.sowatch.cli.media.WebGatewayCommand;
 import com.sowatch.cli.tracker.BackupCommand;
 import com.sowatch.cli.tracker.CatalogueCommand;
 import com.sowatch.cli.tracker.ClusterCommand;
@@ -79,6 +80,7 @@ public final class Main {
           PublishCommand.class,
           ServerCommand.class,
           AccountCommand.class,
+          WebGatewayCommand.class,
           WatchCommand.class,
           DemoCommand.class);
 

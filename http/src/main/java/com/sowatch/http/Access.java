@@ -6,6 +6,8 @@ import com.sowatch.protocol.Role;
 public enum Access {
   /** Anyone who can connect. */
   PUBLIC,
+  /** The bearer of any credential but a viewer's. */
+  SERVICE,
   /** The account service, and the bearer of a server's or an operator's credential. */
   ACCOUNT,
   /** The bearer of a server's or an operator's credential. */
@@ -17,7 +19,8 @@ public enum Access {
     return switch (role) {
       case OPERATOR -> true;
       case SERVER -> this != OPERATOR;
-      case ACCOUNT -> this == ACCOUNT || this == PUBLIC;
+      case ACCOUNT -> this == ACCOUNT || this == SERVICE || this == PUBLIC;
+      case GATEWAY -> this == SERVICE || this == PUBLIC;
       case VIEWER -> this == PUBLIC;
     };
   }

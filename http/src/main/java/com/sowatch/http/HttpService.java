@@ -24,6 +24,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -176,6 +177,11 @@ public final class HttpService implements AutoCloseable {
   /** Runs {@code precondition} before each route that is not public. It throws to refuse a call. */
   public void setPrecondition(Handler precondition) {
     router.precondition = precondition;
+  }
+
+  /** Lets pages of {@code origins} read every response; {@code *} stands for any origin. */
+  public void allowOrigins(List<String> origins) {
+    router.corsPolicy = new CorsPolicy(List.copyOf(origins));
   }
 
   /** Returns the access of each route, by {@code "METHOD pattern"}. */

@@ -26,6 +26,7 @@ final class Router {
   private final CredentialVerifier verifier;
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   volatile Handler precondition = _ -> {};
+  volatile @Nullable CorsPolicy corsPolicy;
 
   private record Route(String method, List<String> pattern, Access access, Handler handler) {
     @Nullable Map<String, String> matchPath(List<String> segments) {
@@ -87,6 +88,10 @@ final class Router {
 
   private void sendResponse(HttpCall call) throws IOException {
     call.setResponseHeader("X-Content-Type-Options", "nosniff");
+    CorsPolicy cors = corsPolicy;
+    if (cors != null && cors.handleCall(call)) {
+      return;
+    }
     try {
       dispatchCall(call);
     } catch (IOException | InterruptedException | RuntimeException e) {

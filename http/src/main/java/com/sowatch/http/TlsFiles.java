@@ -40,7 +40,7 @@ public record TlsFiles(Path certificateFile, Path keyFile) {
   private static final int MAX_HANDSHAKE_ROUND_COUNT = 8;
 
   /** BoringSSL, because handshakes are most of the cost of a join; see journal/http-server.md. */
-  SslContext createServerContext(@Nullable Path clientTrustFile) throws IOException {
+  public SslContext createServerContext(@Nullable Path clientTrustFile) throws IOException {
     if (!OpenSsl.isAvailable()) {
       LOG.warn(
           "using the JDK's slower TLS, because BoringSSL cannot be loaded ({}); if java.io.tmpdir"

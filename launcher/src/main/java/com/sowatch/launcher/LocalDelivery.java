@@ -7,6 +7,7 @@ import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SecretFiles;
 import com.sowatch.server.ServerConfig;
 import com.sowatch.server.account.AccountConfig;
+import com.sowatch.server.account.WebSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Servers and an account service for a {@link LocalCluster}, each in its own process. The servers
@@ -27,7 +29,7 @@ import java.util.Map;
  */
 public final class LocalDelivery {
   private static final Duration READY_TIMEOUT = Duration.ofSeconds(90);
-  private static final Duration CREDENTIAL_VALIDITY = Duration.ofDays(365);
+  static final Duration CREDENTIAL_VALIDITY = Duration.ofDays(365);
 
   private final LocalCluster cluster;
   private final List<ChildProcess> servers = new ArrayList<>();
@@ -35,7 +37,7 @@ public final class LocalDelivery {
   private final URI accountUri;
   private final ChildProcess accountService;
 
-  private LocalDelivery(LocalCluster cluster) throws IOException {
+  private LocalDelivery(LocalCluster cluster, @Nullable WebSettings web) throws IOException {
     this.cluster = cluster;
     PortBlock ports = cluster.reservePorts();
     Endpoint address = ports.getAddress(0);
@@ -61,8 +63,9 @@ public final class LocalDelivery {
             null,
             false,
             List.of(),
-            null);
-    accountService = startRole(AccountConfig.ROLE, "account", config);
+            null,
+            web);
+    accountService = startRole(cluster, AccountConfig.ROLE, "account", config);
     processesByProbe.put(accountUri.resolve("/healthz"), accountService);
   }
 
@@ -74,11 +77,23 @@ public final class LocalDelivery {
   public static LocalDelivery start(
       LocalCluster cluster, List<InetAddress> serverAddresses, int slotCount)
       throws IOException, InterruptedException {
-    var delivery = new LocalDelivery(cluster);
+    return start(cluster, serverAddresses, slotCount, null);
+  }
+
+  /** The same for browsers too, with {@link LocalWebGateway#createSettings}. */
+  public static LocalDelivery start(
+      LocalCluster cluster,
+      List<InetAddress> serverAddresses,
+      int slotCount,
+      @Nullable WebSettings web)
+      throws IOException, InterruptedException {
+    var delivery = new LocalDelivery(cluster, web);
     for (InetAddress address : serverAddresses) {
       delivery.startServer(address, slotCount, delivery.getContentDirectory());
     }
-    delivery.waitUntilReady();
+    for (Map.Entry<URI, ChildProcess> probe : delivery.processesByProbe.entrySet()) {
+      waitUntilReady(probe.getKey(), probe.getValue());
+    }
     return delivery;
   }
 
@@ -127,30 +142,30 @@ public final class LocalDelivery {
             ports.getAddress(1),
             null,
             List.of());
-    servers.add(startRole(ServerConfig.ROLE, name, config));
+    servers.add(startRole(cluster, ServerConfig.ROLE, name, config));
     processesByProbe.put(
         URI.create("http://" + config.healthAddress() + "/readyz"), servers.getLast());
   }
 
-  private ChildProcess startRole(String role, String name, Record config) throws IOException {
+  static ChildProcess startRole(LocalCluster cluster, String role, String name, Record config)
+      throws IOException {
     Path file = cluster.getDirectory().resolve(name + ".yaml");
     ConfigLoader.writeConfig(file, config);
     return cluster.startProcess(
         name, DeliveryProcess.class.getName(), List.of(role, file.toString()));
   }
 
-  private void waitUntilReady() throws IOException, InterruptedException {
+  static void waitUntilReady(URI probe, ChildProcess process)
+      throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + READY_TIMEOUT.toNanos();
     try (HttpClient client = HttpClient.newHttpClient()) {
-      for (Map.Entry<URI, ChildProcess> probe : processesByProbe.entrySet()) {
-        while (!isReady(client, probe.getKey())) {
-          probe.getValue().checkAlive();
-          if (System.nanoTime() - deadlineNs > 0) {
-            throw new IOException(
-                probe.getKey() + " was not ready within " + READY_TIMEOUT.toSeconds() + " s");
-          }
-          Thread.sleep(100);
+      while (!isReady(client, probe)) {
+        process.checkAlive();
+        if (System.nanoTime() - deadlineNs > 0) {
+          throw new IOException(
+              probe + " was not ready within " + READY_TIMEOUT.toSeconds() + " s");
         }
+        Thread.sleep(100);
       }
     }
   }

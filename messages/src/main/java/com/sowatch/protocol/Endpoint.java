@@ -80,6 +80,11 @@ public record Endpoint(long addressHigh, long addressLow, int port) {
     }
   }
 
+  /** Returns the IPv4 address, or the /56 prefix that an IPv6 subscriber usually gets. */
+  public long getSubscriberNetwork() {
+    return getFamily() == AddressFamily.IPV4 ? addressLow : addressHigh >>> 8;
+  }
+
   public boolean hasSameAddress(Endpoint other) {
     return addressLow == other.addressLow && addressHigh == other.addressHigh;
   }

@@ -6,5 +6,7 @@ public enum Role {
   SERVER,
   OPERATOR,
   /** The account service: it reads the catalogue, and sends no exchanges. */
-  ACCOUNT
+  ACCOUNT,
+  /** A web gateway: it reads the trackers' directory, and attests the addresses of browsers. */
+  GATEWAY
 }

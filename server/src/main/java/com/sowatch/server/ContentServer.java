@@ -19,6 +19,7 @@ import com.sowatch.server.catalogue.TitleSynchronizer;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.http.PieceServer;
+import com.sowatch.source.http.ServerTls;
 import com.sowatch.source.http.TitleStatus;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.net.LogThrottle;
@@ -30,7 +31,6 @@ import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.storage.ReloadingSecret;
 import com.sowatch.source.tls.SourceIdentity;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -135,12 +135,16 @@ public final class ContentServer implements AutoCloseable {
         "learn of withdrawals before serving",
         () -> withdrawalFallback.runStartSteps(session::sendQuery));
     identity = loadIdentity();
-    SslContext tlsContext = identity.createServerContext();
+    var tls =
+        new ServerTls(
+            identity.createServerContext(),
+            config.webTls() == null ? null : config.webTls().createServerContext(null),
+            address.getAddress().isLoopbackAddress());
     var pieceServer =
         resources.push(
             new PieceServer(config.slotCount(), content, admission, readPool, interceptor));
     listener = resources.push(new TcpListener(threads.getEventLoops(), address));
-    pieceServer.serveTcp(listener, tlsContext);
+    pieceServer.serveTcp(listener, tls);
     HttpService health =
         resources.push(
             new HttpService(

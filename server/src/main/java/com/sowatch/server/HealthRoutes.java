@@ -37,6 +37,7 @@ final class HealthRoutes {
       Supplier<@Nullable String> problems)
       throws IOException {
     var routes = new HealthRoutes();
+    routes.metrics.addCertificate("web", config.webTls());
     routes.metrics.addCertificate("health", config.healthTls());
     routes.metrics.addGauge("slots", "Upload slots.", config::slotCount);
     routes.metrics.addGauge(

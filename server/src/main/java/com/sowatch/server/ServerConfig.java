@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  *     journal/title-lifecycle.md
  * @param originSigning for copies from origins that need signed URLs
  * @param originTrustFile PEM certificates to trust for origins, instead of the JDK's
+ * @param webTls an ordinary certificate for browsers, presented to clients that send a server name
  */
 public record ServerConfig(
     @Default("127.0.0.1:7410") Endpoint listenAddress,
@@ -51,7 +52,8 @@ public record ServerConfig(
     @Nullable TlsFiles healthTls,
     @Default("[]") List<String> copiedTitles,
     @Default("[]") List<OriginSigning> originSigning,
-    @Nullable Path originTrustFile) {
+    @Nullable Path originTrustFile,
+    @Nullable TlsFiles webTls) {
   public static final String ROLE = "server";
 
   private static final int MIN_SLOT_MBIT = 8;
@@ -91,6 +93,7 @@ public record ServerConfig(
         healthTls,
         copiedTitles,
         List.of(),
+        null,
         null);
   }
 

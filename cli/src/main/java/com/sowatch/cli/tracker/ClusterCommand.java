@@ -3,7 +3,9 @@ package com.sowatch.cli.tracker;
 import com.sowatch.launcher.Directories;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalDelivery;
+import com.sowatch.launcher.LocalWebGateway;
 import com.sowatch.protocol.Arguments;
+import com.sowatch.server.account.WebSettings;
 import com.sowatch.source.runtime.Shutdown;
 import com.sowatch.tracker.TrackerConfig;
 import java.io.IOException;
@@ -31,6 +33,7 @@ import picocli.CommandLine.Spec;
     subcommands = ClusterInitCommand.class)
 public final class ClusterCommand {
   private static final int SERVER_SLOT_COUNT = 100;
+  private static final int WEB_GATEWAY_COUNT = 2;
   private static final int MAX_SERVER_COUNT = 64;
 
   @SuppressWarnings("NullAway.Init") // Set by picocli.
@@ -39,7 +42,8 @@ public final class ClusterCommand {
 
   @Command(
       name = "up",
-      description = "Start trackers, servers and an account service on loopback, until Ctrl-C.")
+      description =
+          "Start trackers, servers, web gateways and an account service on loopback, until Ctrl-C.")
   void runCluster(
       @Option(names = "--tracker-count", paramLabel = "N", description = "Default: 3.")
           @Nullable Integer trackerCount,
@@ -93,9 +97,13 @@ public final class ClusterCommand {
           Collections.nCopies(
               serverCount != null ? serverCount : findServerCount(directory),
               InetAddress.getLoopbackAddress());
+      WebSettings web =
+          LocalWebGateway.createSettings(
+              LocalWebGateway.startGateways(
+                  cluster, InetAddress.getLoopbackAddress(), WEB_GATEWAY_COUNT));
       printInstructions(
           cluster,
-          LocalDelivery.start(cluster, addresses, SERVER_SLOT_COUNT),
+          LocalDelivery.start(cluster, addresses, SERVER_SLOT_COUNT, web),
           !addresses.isEmpty());
       Shutdown.runUntilSignal(() -> {
         cluster.close();

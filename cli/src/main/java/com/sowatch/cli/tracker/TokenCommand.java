@@ -18,9 +18,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Issues a credential from the key ring. */
-@Command(name = "token", description = "Issue a credential for an operator, a server or a viewer.")
+@Command(
+    name = "token",
+    description = "Issue a credential for an operator, a server, a web gateway or a viewer.")
 public final class TokenCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "ROLE", description = "operator, server or viewer.")
+  @Parameters(paramLabel = "ROLE", description = "operator, server, gateway or viewer.")
   Role role = Role.VIEWER;
 
   @Option(
@@ -52,8 +54,11 @@ public final class TokenCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "the account service needs no credential; give it the output of `keys account`");
     }
-    if (peerId == null && role != Role.OPERATOR) {
+    if (peerId == null && role != Role.OPERATOR && role != Role.GATEWAY) {
       throw new IllegalArgumentException("--id is required for a server or a viewer");
+    }
+    if (attestedAddress != null && role == Role.GATEWAY) {
+      throw new IllegalArgumentException("--address does not apply to a gateway");
     }
     long id = peerId == null ? 0 : peerId;
     // Viewers get random ids above this range from the account service.

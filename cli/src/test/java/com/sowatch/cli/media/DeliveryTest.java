@@ -350,6 +350,7 @@ class DeliveryTest {
             null,
             false,
             List.of(),
+            null,
             null);
     try (AccountService service = AccountService.start(config);
         HttpClient https =

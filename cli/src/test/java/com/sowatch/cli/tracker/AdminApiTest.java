@@ -85,23 +85,32 @@ class AdminApiTest {
     assertRefused(
         KeyRing.generate().issueCredential(Role.OPERATOR, 0, future, null),
         401,
+        Access.SERVICE,
         Access.ACCOUNT,
         Access.SERVER,
         Access.OPERATOR);
     assertRefused(
         keys.issueCredential(Role.OPERATOR, 0, Instant.now(), null),
         401,
+        Access.SERVICE,
         Access.ACCOUNT,
         Access.SERVER,
         Access.OPERATOR);
     assertRefused(
         keys.issueCredential(Role.VIEWER, 1, future, null),
         403,
+        Access.SERVICE,
         Access.ACCOUNT,
         Access.SERVER,
         Access.OPERATOR);
     assertRefused(
         keys.issueCredential(Role.ACCOUNT, 0, future, null), 403, Access.SERVER, Access.OPERATOR);
+    assertRefused(
+        keys.issueCredential(Role.GATEWAY, 0, future, null),
+        403,
+        Access.ACCOUNT,
+        Access.SERVER,
+        Access.OPERATOR);
     assertRefused(keys.issueCredential(Role.SERVER, 1, future, null), 403, Access.OPERATOR);
   }
 

@@ -177,6 +177,7 @@ class DualStackTest {
             null,
             List.of(),
             List.of(),
+            null,
             null));
   }
 

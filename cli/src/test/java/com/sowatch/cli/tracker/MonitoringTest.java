@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.client.HttpAccountClient;
+import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.server.web.WebGateway;
+import com.sowatch.server.web.WebGatewayConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +66,7 @@ class MonitoringTest {
         "health_address: %s\nhealth_tls: {certificate_file: tls.pem, key_file: tls.key}";
     var roles = new SingleTrackerRoles(single);
     try (PortBlock ports = PortBlock.reserve();
+        var _ = startWebGateway(config.formatted(ports.getAddress(2)), ports.getAddress(3));
         var _ = roles.startServer(config.formatted(ports.getAddress(0)));
         var account = roles.startAccountService(config.formatted(ports.getAddress(1)))) {
       new HttpAccountClient(account.getUri()).fetchCredential(null);
@@ -71,8 +75,22 @@ class MonitoringTest {
               assertThat(fetchMetrics(ports.getAddress(1)))
                   .contains(
                       "sowatch_account_requests_total{route=\"credentials\",status=\"200\"} 1"));
-      return fetchMetrics(ports.getAddress(0)) + fetchMetrics(ports.getAddress(1));
+      return fetchMetrics(ports.getAddress(0))
+          + fetchMetrics(ports.getAddress(1))
+          + fetchMetrics(ports.getAddress(2));
     }
+  }
+
+  private static WebGateway startWebGateway(String healthConfig, Endpoint address)
+      throws IOException {
+    Path credentialFile = directory.resolve("web-gateway.credential");
+    runLocal("token", "gateway", "--key-file", single.getKeyFile(), "--output", credentialFile);
+    String text =
+        "%s\nlisten_address: %s\nstun_ports: [0]\ncredential_file: %s\ntrackers: {urls: [%s]}"
+            .formatted(healthConfig, address, credentialFile, single.settings.urls().getFirst());
+    Path file = Files.writeString(directory.resolve("web-gateway.yaml"), text);
+    return WebGateway.start(
+        ConfigLoader.loadConfig(file, WebGatewayConfig.ROLE, WebGatewayConfig.class));
   }
 
   private static String fetchMetrics(Endpoint address) throws Exception {
@@ -109,7 +127,7 @@ class MonitoringTest {
     String text = Files.readString(Path.of("../deploy/monitoring", fileName));
 
     assertThat(
-            Pattern.compile("sowatch_(tracker|server|account)_\\w+")
+            Pattern.compile("sowatch_(tracker|server|account|web_gateway)_\\w+")
                 .matcher(text)
                 .results()
                 .map(match -> match.group()))

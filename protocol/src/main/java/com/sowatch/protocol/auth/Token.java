@@ -30,7 +30,7 @@ public record Token(
   private static final int ADDRESS_BYTES = 16;
   static final int MAX_BYTES = FIXED_BYTES + ADDRESS_BYTES;
   private static final Role[] ROLES_BY_CODE = {
-    Role.VIEWER, Role.SERVER, Role.OPERATOR, Role.ACCOUNT
+    Role.VIEWER, Role.SERVER, Role.OPERATOR, Role.ACCOUNT, Role.GATEWAY
   };
 
   /** In a viewer's key id, so that clients that know only the first three roles can parse it. */
@@ -92,6 +92,7 @@ public record Token(
           case SERVER -> 1;
           case OPERATOR -> 2;
           case ACCOUNT -> 3;
+          case GATEWAY -> 4;
         };
     int flag = role == Role.VIEWER && usesAccountSecret ? ACCOUNT_SECRET_FLAG : 0;
     buffer.putLong(peerId).putInt((int) expiryEpochSecond).putShort((short) (keyId | flag));

@@ -20,6 +20,7 @@ public final class Datagrams {
 
   static final byte TO_TRACKER = 1;
   static final byte TO_CLIENT = 2;
+  static final byte FROM_GATEWAY = 3;
   static final int PEER_ID_OFFSET = 2;
 
   static final byte VERSION = 2;

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  *     reaches it can watch every title; set it for free content, or behind an authorizing proxy
  * @param originSigning for origins that need signed URLs
  * @param originTrustFile PEM certificates for the checks of origins, instead of the JDK's
+ * @param web without it, no page of another origin can call the service
  */
 public record AccountConfig(
     @Default("127.0.0.1:7420") Endpoint listenAddress,
@@ -55,7 +56,8 @@ public record AccountConfig(
     @Nullable LoginConfig login,
     @Default("false") boolean publicCatalogue,
     @Default("[]") List<OriginSigning> originSigning,
-    @Nullable Path originTrustFile) {
+    @Nullable Path originTrustFile,
+    @Nullable WebSettings web) {
   public static final String ROLE = "account";
 
   /** Only one is read, because a proxy passes on whatever a client put in the other. */

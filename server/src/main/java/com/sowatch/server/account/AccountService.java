@@ -44,6 +44,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -144,6 +145,7 @@ public final class AccountService implements AutoCloseable {
         metrics.measureHandler("descriptor", this::sendDescriptor));
     origins.addRoutes(http, metrics);
     FollowerHealth.addRoute(http, catalogue);
+    Optional.ofNullable(config.web()).ifPresent(web -> web.addRoutes(http));
     if (config.healthAddress() != null) {
       HttpService health =
           resources.push(

@@ -177,7 +177,7 @@ final class OriginRoutes implements AutoCloseable {
     String pass =
         header.startsWith(PieceProtocol.PASS_PREFIX)
             ? header.substring(PieceProtocol.PASS_PREFIX.length())
-            : "";
+            : Objects.requireNonNullElse(call.getQueryParameter("pass"), "");
     if (!call.getPathParameter("id").matches("[0-9]{1,7}")) {
       throw new HttpError(400, "id is not a title id");
     }

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the address of a viewer whose request came through the operator's proxies. */
-final class TrustedProxies {
+public final class TrustedProxies {
   /** An address, possibly quoted, bracketed and with a port, as both headers allow. */
   private static final Pattern NODE =
       Pattern.compile(
@@ -24,13 +24,13 @@ final class TrustedProxies {
   private final AccountConfig.ForwardedHeader header;
 
   /** Each of {@code prefixes} is an address or CIDR text. */
-  TrustedProxies(List<String> prefixes, AccountConfig.ForwardedHeader header) {
+  public TrustedProxies(List<String> prefixes, AccountConfig.ForwardedHeader header) {
     rules = prefixes.stream().map(TrustedProxies::parsePrefix).toList();
     this.header = header;
   }
 
   /** Returns the nearest hop that is no trusted proxy. The hops before it are the client's word. */
-  InetAddress findClientAddress(
+  public InetAddress findClientAddress(
       InetAddress remoteAddress, Function<String, @Nullable String> headers) {
     boolean isStandard = header == AccountConfig.ForwardedHeader.FORWARDED;
     String text = headers.apply(isStandard ? "Forwarded" : "X-Forwarded-For");

@@ -21,9 +21,14 @@ public final class PieceProtocol {
   public static final String TICKET_PREFIX = "Sowatch-Ticket ";
   public static final String PASS_PREFIX = "Sowatch-Pass ";
 
-  /** Group 1 is the title id; group 2 is the piece index, or else group 3 names the document. */
+  /**
+   * Group 1 is the title id; group 2 is the piece index, or else group 3 names the document. Groups
+   * 4 and 5 are a ticket and a pass in the query, which spares a browser the preflight of a header.
+   */
   static final Pattern PATH_PATTERN =
-      Pattern.compile("/v1/titles/([0-9]{1,7})/(?:pieces/([0-9]{1,7})|(manifest|tree))");
+      Pattern.compile(
+          "/v1/titles/([0-9]{1,7})/(?:pieces/([0-9]{1,7})|(manifest|tree))"
+              + "(?:\\?(?:ticket=([\\w-]*)|pass=([\\w-]*)))?");
 
   private PieceProtocol() {}
 

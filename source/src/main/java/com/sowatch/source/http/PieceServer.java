@@ -5,6 +5,7 @@ import com.sowatch.source.quic.QuicSocket;
 import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.storage.PieceVerifier;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -56,29 +57,33 @@ public final class PieceServer implements AutoCloseable {
   }
 
   public void serveTcp(TcpListener listener, SslContext tlsContext) {
+    serveTcp(listener, new ServerTls(tlsContext, null, false));
+  }
+
+  public void serveTcp(TcpListener listener, ServerTls tls) {
     listener.startAccepting(connection -> {
-      addTcpHandlers(connection, tlsContext, PieceProtocol.IDLE_TIMEOUT_MS);
+      addTcpHandlers(
+          connection, tls.createHandler(connection.alloc()), PieceProtocol.IDLE_TIMEOUT_MS);
       addConnection(connection);
     });
   }
 
   /** Serves a connection that has been through {@link #addConnection}. */
   public void serveAccepted(Channel connection, SslContext tlsContext) {
-    addTcpHandlers(connection, tlsContext, PieceProtocol.IDLE_TIMEOUT_MS);
+    addTcpHandlers(
+        connection, tlsContext.newHandler(connection.alloc()), PieceProtocol.IDLE_TIMEOUT_MS);
   }
 
   /** Serves a connection that this source has opened to a relay, before it becomes active. */
   public void serveRelayed(Channel connection, SslContext tlsContext) {
-    addTcpHandlers(connection, tlsContext, RELAYED_IDLE_TIMEOUT_MS);
+    addTcpHandlers(connection, tlsContext.newHandler(connection.alloc()), RELAYED_IDLE_TIMEOUT_MS);
     addConnection(connection);
   }
 
-  private void addTcpHandlers(Channel connection, SslContext tlsContext, int idleTimeoutMs) {
+  private void addTcpHandlers(Channel connection, ChannelHandler tlsHandler, int idleTimeoutMs) {
     limitSendBuffer(connection);
     var limits = new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES);
-    connection
-        .pipeline()
-        .addLast(tlsContext.newHandler(connection.alloc()), new HttpServerCodec(limits));
+    connection.pipeline().addLast(tlsHandler, new HttpServerCodec(limits));
     addRequestHandler(connection, connection, idleTimeoutMs);
   }
 

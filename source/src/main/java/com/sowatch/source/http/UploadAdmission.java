@@ -1,6 +1,5 @@
 package com.sowatch.source.http;
 
-import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Relay;
@@ -284,13 +283,9 @@ public final class UploadAdmission {
   }
 
   private static long findNetwork(@Nullable SocketAddress address) {
-    if (!(address instanceof InetSocketAddress socketAddress)) {
-      return 0;
-    }
-    Endpoint endpoint = Endpoint.fromSocketAddress(socketAddress);
-    return endpoint.getFamily() == AddressFamily.IPV4
-        ? endpoint.addressLow()
-        : endpoint.addressHigh() >>> 8;
+    return address instanceof InetSocketAddress socketAddress
+        ? Endpoint.fromSocketAddress(socketAddress).getSubscriberNetwork()
+        : 0;
   }
 
   RefusedException refuseUnauthorized(String message) {

@@ -118,11 +118,15 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     if (!path.matches()) {
       throw new RefusedException(404, "the path names no piece, manifest or tree");
     }
+    if (request.method().equals(HttpMethod.OPTIONS) && server.admission().isServer()) {
+      sendPreflightResponse();
+      return;
+    }
     if (!request.method().equals(HttpMethod.GET)) {
       throw new RefusedException(405, "the method is not GET");
     }
     int titleId = Integer.parseInt(path.group(1));
-    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    String authorization = findAuthorization(path, request.headers());
     UploadAdmission.Requester requester =
         server.admission().authenticateRequest(authorization, titleId);
     server.admission().checkContent(requester, server.store().findDigest(titleId));
@@ -149,6 +153,23 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     addUploadCount(1);
     admitted.checkProgress();
     server.diskExecutor().execute(new TitleRead(titleId, admitted::openFile));
+  }
+
+  private static String findAuthorization(Matcher path, HttpHeaders headers) {
+    if (path.group(4) != null) {
+      return PieceProtocol.TICKET_PREFIX + path.group(4);
+    }
+    return path.group(5) != null
+        ? PieceProtocol.PASS_PREFIX + path.group(5)
+        : headers.get(HttpHeaderNames.AUTHORIZATION, "");
+  }
+
+  /** Only browsers before Chromium 99 and Firefox 117 need one for a range. */
+  private void sendPreflightResponse() {
+    HttpResponse response = createResponse(200, BINARY_TYPE, 0);
+    response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Range");
+    var unused = channel.write(response);
+    finishResponse(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
   }
 
   /** The manifest and the tree take no slot. They have the title's keys, so no ticket gets them. */
@@ -280,6 +301,12 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     var response =
         new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+    if (server.admission().isServer()) {
+      // No cookie authorizes a request, so a page can read only what its own pass grants.
+      response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+      response.headers().set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*");
+      response.headers().set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    }
     if (status == 405) {
       response.headers().set(HttpHeaderNames.ALLOW, "GET");
     }

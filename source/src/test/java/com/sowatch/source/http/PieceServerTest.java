@@ -42,7 +42,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,7 @@ class PieceServerTest {
   private IoThreads threads;
   private PieceServer server;
   private TcpListener listener;
+  private final SourceIdentity namedIdentity = SourceIdentity.generate();
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
@@ -328,13 +332,29 @@ class PieceServerTest {
     socket.fd().close();
   }
 
+  @Test
+  void clientWithAServerNameGetsTheNamedCertificate() throws IOException {
+    SSLContext context = PinnedTls.createJdkContext(namedIdentity.getFingerprint());
+    var socket = (SSLSocket) openSocket(context.getSocketFactory().createSocket());
+    SSLParameters parameters = socket.getSSLParameters();
+    parameters.setServerNames(List.of(new SNIHostName("s1.video.example")));
+    socket.setSSLParameters(parameters);
+
+    socket.startHandshake();
+
+    assertThat(socket.getSession().getPeerCertificates())
+        .containsExactly(namedIdentity.getCertificate());
+  }
+
   private void bindServer(int eventLoopCount) throws IOException {
     threads = new IoThreads(eventLoopCount, 2);
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
         new PieceServer(1, store, admission, threads.getDiskExecutor(), SourceInterceptor.NONE);
     listener = new TcpListener(threads.getEventLoops(), address);
-    server.serveTcp(listener, identity.createServerContext());
+    server.serveTcp(
+        listener,
+        new ServerTls(identity.createServerContext(), namedIdentity.createServerContext(), false));
   }
 
   private String createPass() {

@@ -98,7 +98,7 @@ public final class ClusterRoutes {
         http,
         "GET",
         "/v1/trackers",
-        Access.ACCOUNT,
+        Access.SERVICE,
         _ ->
             control.getLayout().getValue().getMembers().stream()
                 .map(TrackerNode::adminUrl)

@@ -139,7 +139,7 @@ public final class TitleRoutes {
 
   public void addRoutes(HttpService http) {
     addJsonRoute(
-        http, "GET", "/v1/directory", Access.ACCOUNT, _ -> control.getRouting().directory());
+        http, "GET", "/v1/directory", Access.SERVICE, _ -> control.getRouting().directory());
 
     addJsonRoute(http, "GET", "/v1/titles/{name}/location", Access.ACCOUNT, this::locateTitle);
     addJsonRoute(http, "GET", "/v1/titles/{name}/explanation", Access.OPERATOR, this::explainTitle);

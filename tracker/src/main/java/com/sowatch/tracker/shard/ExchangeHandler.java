@@ -15,6 +15,7 @@ import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.protocol.wire.ExchangeJson;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers an exchange that is posted as JSON with a bearer credential. */
@@ -28,6 +29,7 @@ public final class ExchangeHandler {
   }
 
   public void addRoutes(HttpService http) {
+    http.allowOrigins(List.of("*"));
     http.addRoute("POST", ExchangeJson.PATH, Access.PUBLIC, this::handleCall);
     http.addRoute(
         "POST",

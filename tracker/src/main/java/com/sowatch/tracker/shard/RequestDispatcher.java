@@ -18,6 +18,7 @@ import com.sowatch.protocol.wire.AuthenticRequest;
 import com.sowatch.protocol.wire.AuthenticSignal;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.protocol.wire.AuthorizedQuery;
+import com.sowatch.protocol.wire.GatewayTrailer;
 import com.sowatch.protocol.wire.TrackerCodec;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
 import com.sowatch.tracker.shard.ClientSender.FutureSender;
@@ -57,6 +58,9 @@ final class RequestDispatcher implements TrackerCodec.KeyCache {
     keys.refreshKeyRing();
     TrackerCodec codec = keys.getCodec();
     long nowEpochSecond = System.currentTimeMillis() / 1_000;
+    if (GatewayTrailer.isPresent(datagram.content) && !tryRemoveTrailer(datagram, nowEpochSecond)) {
+      return;
+    }
     AuthenticRequest opened;
     try {
       opened = codec.openRequest(datagram.content, this, nowEpochSecond);
@@ -84,6 +88,8 @@ final class RequestDispatcher implements TrackerCodec.KeyCache {
           node.metrics.drops.incrementCount(DropCause.UNROUTED_SIGNAL);
         }
       }
+      // A reflection would show every browser as open.
+      case AuthenticProbe _ when datagram.getDestination().gateway() != null -> {}
       case AuthenticProbe request -> {
         node.metrics.probeCount.increment();
         if (request.probe().isFilterTest()) {
@@ -110,6 +116,17 @@ final class RequestDispatcher implements TrackerCodec.KeyCache {
             ? sender
             : null;
     return knownSender == null ? null : knownSender.getSessionKey();
+  }
+
+  private boolean tryRemoveTrailer(SealedRequest datagram, long nowEpochSecond) {
+    try {
+      datagram.applyTrailer(
+          keys.getTrailerReader().removeTrailer(datagram.content, nowEpochSecond));
+      return true;
+    } catch (RejectedException e) {
+      node.metrics.getRejections().recordRejection(e, datagram.getOrigin().toSocketAddress());
+      return false;
+    }
   }
 
   private DatagramSender findOrCreateSender(AuthorizedExchange request, SealedRequest datagram) {

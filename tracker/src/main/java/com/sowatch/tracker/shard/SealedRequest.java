@@ -3,6 +3,7 @@ package com.sowatch.tracker.shard;
 import com.sowatch.core.runtime.ReceivedDatagram;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.wire.Datagrams;
+import com.sowatch.protocol.wire.GatewayTrailer;
 import com.sowatch.tracker.udp.BatchSocket;
 import com.sowatch.tracker.udp.LocalEndpoint;
 import java.nio.ByteBuffer;
@@ -78,6 +79,12 @@ final class SealedRequest implements ReceivedDatagram {
   @Override
   public long getReceivedMs() {
     return receivedMs;
+  }
+
+  /** Makes the browser the origin, and its gateway the way back. */
+  void applyTrailer(GatewayTrailer trailer) {
+    var connection = new LocalEndpoint.GatewayConnection(getOrigin(), trailer.connectionId());
+    setAddresses(trailer.origin(), destination.withGateway(connection));
   }
 
   /** A pooled request is in the old generation, where each new reference costs the collector. */

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.wire.GatewayTrailer;
 import com.sowatch.protocol.wire.TrackerCodec;
 
 /** The ciphers of one serving thread, for its tracker's current key ring. Not thread-safe. */
@@ -9,11 +10,13 @@ final class ThreadKeys {
   private KeyRing keyRing;
   private TrackerCodec codec;
   private GrantChecker grants;
+  private GatewayTrailer.Reader trailers;
 
   ThreadKeys(NodeState node) {
     this.node = node;
     keyRing = node.keyRing;
     codec = new TrackerCodec(keyRing);
+    trailers = new GatewayTrailer.Reader(keyRing);
     grants = new GrantChecker(keyRing);
   }
 
@@ -23,6 +26,7 @@ final class ThreadKeys {
     if (keyRing != node.keyRing) {
       keyRing = node.keyRing;
       codec = new TrackerCodec(keyRing);
+      trailers = new GatewayTrailer.Reader(keyRing);
       grants = new GrantChecker(keyRing);
     }
   }
@@ -37,5 +41,9 @@ final class ThreadKeys {
 
   GrantChecker getGrantChecker() {
     return grants;
+  }
+
+  GatewayTrailer.Reader getTrailerReader() {
+    return trailers;
   }
 }
