@@ -30,6 +30,7 @@ public final class LogWriter implements AutoCloseable {
   private final Thread thread =
       Thread.ofPlatform().name("replication-log").daemon().unstarted(this::writeBatches);
   private volatile boolean isClosed;
+  private volatile long batchDurationNanos;
 
   // Guarded by this.
   private final Set<Log> readyLogs = new LinkedHashSet<>();
@@ -48,6 +49,11 @@ public final class LogWriter implements AutoCloseable {
   void addLog(EventQueue events, ReplicaStorage storage, Consumer<Throwable> failureHandler) {
     var log = new Log(events, storage, failureHandler);
     events.setListener(log::scheduleEvents);
+  }
+
+  /** Returns how long the latest batch took, which on a slow disk is one sync. */
+  Duration getBatchDuration() {
+    return Duration.ofNanos(batchDurationNanos);
   }
 
   /** Call after every node has stopped. */
@@ -81,8 +87,12 @@ public final class LogWriter implements AutoCloseable {
         continue;
       }
       List<Log> logs = takeBatch().stream().filter(Log::beginBatch).toList();
-      logs.forEach(Log::stageEntries);
-      logs.forEach(Log::handleEvents);
+      if (!logs.isEmpty()) {
+        long startNanos = System.nanoTime();
+        logs.forEach(Log::stageEntries);
+        logs.forEach(Log::handleEvents);
+        batchDurationNanos = System.nanoTime() - startNanos;
+      }
     }
   }
 

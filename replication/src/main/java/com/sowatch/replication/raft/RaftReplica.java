@@ -91,7 +91,8 @@ public final class RaftReplica implements Replica {
             SchedulingDelay.PROCESS::getTimeoutExtension,
             System::nanoTime);
     preVotes = new PreVoteFilter(selfId, timeout, detector, System::nanoTime);
-    backoff = new ElectionBackoff(timeout, node::setVoteTimeout);
+    backoff =
+        new ElectionBackoff(timeout, host.logWriter()::getBatchDuration, node::setVoteTimeout);
     quarantine = new Quarantine(node, host.workers());
     snapshots = new Snapshots(host, node, storage.getSnapshots(), quarantine);
     forks = new ForkDetector(node, storage, members);

@@ -55,7 +55,7 @@ class VoteConfirmationTest {
             host,
             gate,
             null,
-            new ElectionBackoff(Duration.ofSeconds(30), _ -> {}),
+            new ElectionBackoff(Duration.ofSeconds(30), () -> Duration.ZERO, _ -> {}),
             null,
             new MemberClient("shard", host.transport()));
   }
