@@ -37,9 +37,13 @@ final class RecordStore {
     return index.touchSlot(key);
   }
 
-  /** Brings the key's cell into the cache. */
-  long touchCell(long key) {
-    long location = index.guessLocation(key);
+  /** See {@link HashIndex#guessLocation}. */
+  long guessLocation(long key) {
+    return index.guessLocation(key);
+  }
+
+  /** Brings the cell at {@code location} into the cache. */
+  long touchCell(long location) {
     return location == HashIndex.ABSENT ? 0 : getCells(location).getKey(getCell(location));
   }
 

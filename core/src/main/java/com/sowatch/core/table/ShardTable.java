@@ -46,6 +46,9 @@ public final class ShardTable {
     void accept(long key, ByteBuffer value);
   }
 
+  private final int[] prefetchKinds = new int[PREFETCH_COUNT];
+  private final long[] prefetchKeys = new long[PREFETCH_COUNT];
+  private final long[] prefetchLocations = new long[PREFETCH_COUNT];
   private RecordStore[] storesByKind = createStores();
 
   /** Stored so that the compiler keeps the reads of {@link #prefetchRecords}. */
@@ -71,19 +74,27 @@ public final class ShardTable {
     }
   }
 
-  /** Lets the cache misses of the next records overlap, and returns their number. */
+  /**
+   * Lets the cache misses of the next records overlap, and returns their number. Each loop is
+   * short, because the processor overlaps only the misses within a few hundred instructions.
+   */
   private int prefetchRecords(ByteBuffer records) {
     int count = 0;
-    long sum = 0;
     for (int offset = records.position();
         count < PREFETCH_COUNT && offset < records.limit();
         offset += getRecordLength(records, offset)) {
-      sum += storesByKind[records.get(offset) & ~PATCH_FLAG].touchSlot(records.getLong(offset + 1));
-      count++;
+      prefetchKinds[count] = records.get(offset) & ~PATCH_FLAG;
+      prefetchKeys[count++] = records.getLong(offset + 1);
     }
-    for (int i = 0, offset = records.position(); i < count; i++) {
-      sum += storesByKind[records.get(offset) & ~PATCH_FLAG].touchCell(records.getLong(offset + 1));
-      offset += getRecordLength(records, offset);
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += storesByKind[prefetchKinds[i]].touchSlot(prefetchKeys[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      prefetchLocations[i] = storesByKind[prefetchKinds[i]].guessLocation(prefetchKeys[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      sum += storesByKind[prefetchKinds[i]].touchCell(prefetchLocations[i]);
     }
     checksum = sum;
     return count;
@@ -154,7 +165,11 @@ public final class ShardTable {
   }
 
   public int getRecordCount() {
-    return Arrays.stream(storesByKind).mapToInt(RecordStore::getRecordCount).sum();
+    int count = 0;
+    for (RecordStore store : storesByKind) {
+      count += store.getRecordCount();
+    }
+    return count;
   }
 
   public int getRecordCount(Kind kind) {
