@@ -146,6 +146,7 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     // If no follower is fast, the delay is the leader's, which then accepts any target.
     return isDiskSlow(followerId)
         || isWarmingUp(followerId)
+        || isCatchingUp(followerId)
         || !getLateShardIds(followerId).isEmpty()
         || (links.slowIds().contains(followerId)
             && group.getHostIds().stream()
@@ -266,6 +267,23 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
   private boolean isWarmingUp(int nodeId) {
     NodeReport report = reports.get(nodeId);
     return report != null && report.isWarmingUp();
+  }
+
+  /** Returns whether a node is still copying a group from its leader. */
+  private boolean isCatchingUp(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null
+        && report.replicas().stream()
+            .anyMatch(replica ->
+                replica.role() == ReplicaStatus.Role.RECOVERING
+                    && replica.leaderId() != Replica.NO_LEADER);
+  }
+
+  /** Returns whether any node is saturated, has late commits or has lost its clients. */
+  boolean hasImpairedNode() {
+    return reports.keySet().stream()
+        .anyMatch(id ->
+            getLoad(id).isSaturated() || !getLateShardIds(id).isEmpty() || hasLostClients(id));
   }
 
   private boolean isCopyStale(int nodeId) {

@@ -22,6 +22,9 @@ final class LoadHistory {
   static final double OVERLOAD_UTILIZATION = 0.8;
   static final Duration MIN_RETENTION = Duration.ofMinutes(10);
 
+  /** A process's first seconds as a leader run uncompiled code, and say nothing of its speed. */
+  static final int COLD_SAMPLE_COUNT = 20;
+
   private static final int WINDOW_SAMPLE_COUNT = 10;
 
   /** After an overload of all nodes, the others' windows still show it for up to this long. */
@@ -39,13 +42,18 @@ final class LoadHistory {
   private double overloadCost;
   private double overloadRate;
   private double meanCost;
+  private int leaderSampleCount;
   private List<Set<Integer>> shardIds = List.of();
 
   /** Call once a second, with one sample for each serving thread. */
   NodeLoad addSamples(List<ThreadLoad> samples, long nowMs) {
     List<Set<Integer>> newShardIds =
         samples.stream().map(sample -> sample.exchangesPerSecondByShardId().keySet()).toList();
-    if (!newShardIds.equals(shardIds)) {
+    boolean isCold = leaderSampleCount <= COLD_SAMPLE_COUNT;
+    if (isCold && newShardIds.stream().anyMatch(ids -> !ids.isEmpty())) {
+      leaderSampleCount++;
+    }
+    if (isCold || !newShardIds.equals(shardIds)) {
       shardIds = newShardIds;
       windows.clear(); // Threads share the node's processors and packet limit.
     }
@@ -66,7 +74,9 @@ final class LoadHistory {
       }
     }
     updateOverload(new NodeLoad(means, overloadedIndexes, 0, 0), nowMs);
-    updateMeanCost(samples);
+    if (!isCold) {
+      updateMeanCost(samples);
+    }
     return new NodeLoad(means, overloadedIndexes, overloadCost, meanCost);
   }
 

@@ -25,6 +25,9 @@ final class TransferPacer {
   /** Most of a crowd waits unseen at the account service, and takes any capacity that is left. */
   static final int CROWD_MEMORY_MS = 60_000;
 
+  /** A swap only prepares for a later failure, so it waits this long after any node's overload. */
+  static final int SWAP_DELAY_MS = 120_000;
+
   private static final int MIN_LARGE_MEMBER_COUNT = 100;
 
   /** By group id, the term of the last leader that was seen or that a transfer will produce. */
@@ -34,6 +37,7 @@ final class TransferPacer {
   private Set<Integer> reportingIds = Set.of();
   private long lastChangeMs = Long.MIN_VALUE;
   private long nextTransferMs = Long.MIN_VALUE;
+  private long nextSwapMs = Long.MIN_VALUE;
 
   static boolean isLarge(NodeReport.LedShard shard) {
     return shard.statistics().memberCount() >= MIN_LARGE_MEMBER_COUNT;
@@ -52,6 +56,9 @@ final class TransferPacer {
     }
     if (isChanged) {
       lastChangeMs = nowMs;
+    }
+    if (view.hasImpairedNode()) {
+      nextSwapMs = nowMs + SWAP_DELAY_MS;
     }
     List<Integer> leaderIds = view.findShardLeaderIds();
     view.findLedShards()
@@ -111,7 +118,10 @@ final class TransferPacer {
             view.getLoad(leaderId).isOverloaded(shard.load().shardId())
                 ? OVERLOAD_STABLE_PERIOD_MS
                 : STABLE_PERIOD_MS;
-        if (nowMs < nextTransferMs || (isBalancing && nowMs < lastChangeMs + stablePeriodMs)) {
+        boolean isSwap = groups.size() > 1;
+        if (nowMs < nextTransferMs
+            || (isSwap && nowMs < nextSwapMs)
+            || (isBalancing && nowMs < lastChangeMs + stablePeriodMs)) {
           return false;
         }
         isLarge = true;

@@ -127,6 +127,52 @@ class LoadPlacementTest extends ModelCluster {
   }
 
   @Test
+  void nodeGetsNoShardUntilAllItsReplicasHaveCaughtUp() {
+    startCluster(3, 6);
+    deadIds.add(2);
+    runCluster(30);
+    deadIds.clear();
+    recoveringGroupIds.put(2, "shard-0");
+    assertThat(runCluster(60)).isEmpty();
+
+    recoveringGroupIds.clear();
+
+    assertThat(runCluster(60)).hasSize(2);
+  }
+
+  @Test
+  void restartedNodeKeepsTheShardThatOverloadsItsUncompiledCode() {
+    startCluster(3, 6);
+    deadIds.add(2);
+    runCluster(30);
+    deadIds.clear();
+    histories.remove(2);
+    slowdowns.put(2, 3.0);
+    while (!createView().findShardLeaderIds().contains(2)) {
+      runCluster(1);
+    }
+    assertThat(runCluster(LoadHistory.COLD_SAMPLE_COUNT - 5)).isEmpty();
+    slowdowns.clear();
+
+    assertThat(runCluster(30)).hasSize(1);
+    assertThat(Collections.frequency(createView().findShardLeaderIds(), 2)).isEqualTo(2);
+  }
+
+  @Test
+  void swapWaitsUntilLongAfterAnOverload() {
+    foundCluster(6, 12);
+    LeaderPlanner.planTransfers(createView())
+        .forEach((group, targetId) -> leaderIds.put(group.groupId(), targetId));
+    assertThat(SwapPlanner.planSwap(createView())).isNotEmpty();
+    shardUtilization = 1.5;
+    runCluster(10);
+    shardUtilization = 0.3;
+
+    assertThat(runCluster(TransferPacer.SWAP_DELAY_MS / 1_000 - 1)).isEmpty();
+    assertThat(runCluster(30)).isNotEmpty();
+  }
+
+  @Test
   void leavingNodeSpreadsItsShardsAlthoughOneNodeLeadsNone() {
     foundCluster(3, 3);
     leaderIds.putAll(Map.of("shard-0", 1, "shard-1", 1, "shard-2", 2, "control", 2));

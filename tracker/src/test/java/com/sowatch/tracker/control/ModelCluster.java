@@ -42,6 +42,7 @@ abstract class ModelCluster {
   final Map<Integer, List<Integer>> unreachableShardIds = new HashMap<>();
   final Set<Integer> wrongClockIds = new HashSet<>();
   final Set<Integer> warmingUpIds = new HashSet<>();
+  final Map<Integer, String> recoveringGroupIds = new HashMap<>();
   double joinsPerSecond;
   boolean hasSamples = true;
   int portCount = 1;
@@ -145,6 +146,9 @@ abstract class ModelCluster {
   private ReplicaStatus createStatus(Placement group, int nodeId) {
     int leaderId = leaderIds.get(group.groupId());
     var role = leaderId == nodeId ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER;
+    if (group.groupId().equals(recoveringGroupIds.get(nodeId))) {
+      role = ReplicaStatus.Role.RECOVERING;
+    }
     List<Integer> memberIds =
         group.isChanging()
             ? group.founderIds()
