@@ -7,6 +7,7 @@ import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.ranking.ServerInspector;
 import com.sowatch.core.ranking.ServerState;
 import com.sowatch.core.runtime.ShardFunction;
+import com.sowatch.replication.Replica;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.NodeRpc;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,14 @@ public final class FleetMonitor implements AutoCloseable {
   /** A sample visits every server on the serving threads, so callers share one. */
   private static final Duration SAMPLE_LIFETIME = Duration.ofSeconds(2);
 
+  /** Metrics describe a large fleet less often: 3,000 servers every 6 s. */
+  private static final Duration STATUS_LIFETIME_PER_SERVER = Duration.ofMillis(2);
+
+  private static final Duration MAX_STATUS_LIFETIME = Duration.ofSeconds(15);
+
+  /** Every shard knows every server, so a few trackers' samples show which are live. */
+  private static final int RECORDED_SAMPLE_COUNT = 3;
+
   private static final Duration RECORD_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_NAME_COUNT = 10;
 
@@ -48,10 +58,15 @@ public final class FleetMonitor implements AutoCloseable {
   private final Supplier<Topology> topologies;
   private final ServerRegistry registry;
   private final Catalogue catalogue;
+  private final Object statusLock = new Object();
   private final Supplier<Sample> localSample =
       Suppliers.memoizeWithExpiration(this::takeSample, SAMPLE_LIFETIME);
   private final RepeatingTask recorder =
       new RepeatingTask("server-registry", RECORD_INTERVAL, this::recordServers);
+
+  // Guarded by statusLock.
+  private @Nullable FleetStatus localStatus;
+  private long localStatusExpiryNs;
 
   /** The servers of {@code shardCount} shards, with their budgets and leases added up. */
   @SuppressWarnings("ArrayRecordComponent") // Samples are never compared.
@@ -86,14 +101,25 @@ public final class FleetMonitor implements AutoCloseable {
   }
 
   FleetStatus collectStatus() throws InterruptedException {
-    Sample sample = collectSample();
+    Sample sample = collectSample(listNodeIds());
     return sample.shardCount == 0 ? FleetStatus.UNKNOWN : describeFleet(sample);
   }
 
   /** Returns the fleet as the shards that this tracker leads see it, or null if it leads none. */
   @Nullable FleetStatus findLocalStatus() {
-    Sample sample = getLocalSample();
-    return sample.shardCount == 0 ? null : describeFleet(sample);
+    synchronized (statusLock) {
+      long nowNs = System.nanoTime();
+      if (localStatus == null || nowNs - localStatusExpiryNs >= 0) {
+        Sample sample = getLocalSample();
+        localStatus = sample.shardCount == 0 ? null : describeFleet(sample);
+        localStatusExpiryNs =
+            nowNs
+                + Math.min(
+                    STATUS_LIFETIME_PER_SERVER.toNanos() * sample.servers.size(),
+                    MAX_STATUS_LIFETIME.toNanos());
+      }
+      return localStatus;
+    }
   }
 
   /** Returns whether a viewer, peer or server with that id is known to any tracker that answers. */
@@ -109,15 +135,22 @@ public final class FleetMonitor implements AutoCloseable {
 
   private void recordServers() throws InterruptedException {
     if (control.getStore().isLeader() && control.getLayout().hasValue()) {
-      Sample sample = collectSample();
+      Sample sample =
+          collectSample(
+              IntStream.range(0, control.getLayout().getValue().getShards().size())
+                  .mapToObj(control::findLeaderId)
+                  .filter(nodeId -> nodeId != Replica.NO_LEADER)
+                  .distinct()
+                  .limit(RECORDED_SAMPLE_COUNT)
+                  .toList());
       if (sample.shardCount > 0) {
         registry.recordServers(sample.servers, Instant.now());
       }
     }
   }
 
-  private Sample collectSample() throws InterruptedException {
-    return Sample.mergeSamples(control.getRpc().callNodes(listNodeIds(), SAMPLE, true).values());
+  private Sample collectSample(List<Integer> nodeIds) throws InterruptedException {
+    return Sample.mergeSamples(control.getRpc().callNodes(nodeIds, SAMPLE, true).values());
   }
 
   private List<Integer> listNodeIds() {

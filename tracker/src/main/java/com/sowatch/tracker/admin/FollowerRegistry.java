@@ -123,6 +123,9 @@ public final class FollowerRegistry {
             .sorted()
             .limit(MAX_NAME_COUNT)
             .toList();
+    if (withdrawals.isEmpty() && reportedNames.isEmpty()) {
+      return List.of();
+    }
     return readEntries().entrySet().stream()
         .map(follower ->
             new UnconfirmedFollower(

@@ -3,6 +3,7 @@ package com.sowatch.tracker.control;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Compares this node's wall clock, by which credentials expire, with the members' clocks. One
@@ -11,26 +12,43 @@ import java.util.List;
 final class ClockProbe {
   static final Duration INTERVAL = Duration.ofSeconds(2);
 
+  /** At most one of them is this node. */
+  private static final int SAMPLE_COUNT = 2;
+
   private static final long MAX_OFFSET_MS = Duration.ofMinutes(5).toMillis();
   private static final NodeRpc.Method<Boolean, Long> WALL_CLOCK =
       new NodeRpc.Method<>("node.wall-clock", Boolean.class, Long.class, Duration.ofSeconds(1));
 
   private final NodeRpc rpc;
   private volatile String problem = "";
+  private int nextIndex;
 
   ClockProbe(NodeRpc rpc) {
     this.rpc = rpc;
     rpc.registerHandler(WALL_CLOCK, _ -> System.currentTimeMillis());
   }
 
-  void probeNodes(Collection<Integer> memberIds) throws InterruptedException {
+  /** Asks all members only if the next two do not both confirm this node's clock. */
+  void probeNodes(List<Integer> memberIds) throws InterruptedException {
+    List<Integer> sampleIds =
+        IntStream.range(0, Math.min(SAMPLE_COUNT, memberIds.size()))
+            .mapToObj(_ -> memberIds.get(Math.floorMod(nextIndex++, memberIds.size())))
+            .toList();
+    if (!problem.isEmpty()
+        || measureOffsets(sampleIds).stream()
+                .filter(offsetMs -> Math.abs(offsetMs) <= MAX_OFFSET_MS)
+                .count()
+            < sampleIds.size()) {
+      problem = describeOffset(measureOffsets(memberIds), memberIds.size());
+    }
+  }
+
+  private List<Long> measureOffsets(List<Integer> nodeIds) throws InterruptedException {
     long startMs = System.currentTimeMillis();
-    Collection<Long> timesMs = rpc.callNodes(memberIds, WALL_CLOCK, true).values();
+    Collection<Long> timesMs = rpc.callNodes(nodeIds, WALL_CLOCK, true).values();
     long endMs = Math.max(startMs, System.currentTimeMillis());
     // A time within the call is no offset, however long this process was paused.
-    List<Long> offsetsMs =
-        timesMs.stream().map(timeMs -> Math.clamp(timeMs, startMs, endMs) - timeMs).toList();
-    problem = describeOffset(offsetsMs, memberIds.size());
+    return timesMs.stream().map(timeMs -> Math.clamp(timeMs, startMs, endMs) - timeMs).toList();
   }
 
   /** Returns why this node's clock counts as wrong, or an empty string. */

@@ -20,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +65,11 @@ public final class ControlPlane implements AutoCloseable {
   private final StartCheck startCheck;
   private final AtomicBoolean hasDiscardedReplicas = new AtomicBoolean();
   private long appliedRevision = -1;
+  private @Nullable RoutingInput routingInput;
   private volatile @Nullable RoutingTable routing;
+
+  /** All that a routing table depends on. */
+  private record RoutingInput(long layoutRevision, long version, List<Integer> leaderIds) {}
 
   /** Loads the stored copy of the control table. Nothing runs until {@link #start}. */
   public ControlPlane(ControlSettings settings, ReplicationHost host, DataPlane dataPlane)
@@ -102,7 +107,8 @@ public final class ControlPlane implements AutoCloseable {
             new RepeatingTask("term-opener", STEP_INTERVAL, termOpener::runStep),
             new RepeatingTask("controller", STEP_INTERVAL, controller::runStep),
             new RepeatingTask("registration", Duration.ofMillis(500), this::registerNode),
-            new RepeatingTask("announcer", Duration.ofMillis(500), this::announceNode),
+            new RepeatingTask("announcer", NodeAnnouncer.INTERVAL, this::announceNode),
+            new RepeatingTask("relocations", NodeAnnouncer.INTERVAL, announcer::fetchRelocations),
             new RepeatingTask("lone-founders", Duration.ofMillis(500), this::confirmLoneFounders),
             new RepeatingTask("disk-probe", DiskProbe.INTERVAL, diskProbe::writeFile),
             new RepeatingTask("link-probe", LinkProbe.INTERVAL, this::probeLinks),
@@ -307,11 +313,7 @@ public final class ControlPlane implements AutoCloseable {
     dataPlane.setTitleStates(store.getCatalogueIndex().getStateLog());
     dataPlane.setPolicy(addTitleIds(policy.getValue()), ageMs);
     // After the policy, because the first routing table lets the data plane answer.
-    RoutingTable newRouting = createRouting(current);
-    if (!newRouting.equals(routing)) {
-      routing = newRouting;
-      dataPlane.setRouting(newRouting);
-    }
+    applyRouting(current);
     if (current.number() != appliedRevision
         && startCheck.tryComplete(current.value().getMemberIds())
         && duplicates.ownsNodeId(current.value())) {
@@ -322,6 +324,22 @@ public final class ControlPlane implements AutoCloseable {
       store.saveCopy();
       replicas.applyLayout(current.value());
       appliedRevision = current.number();
+    }
+  }
+
+  private void applyRouting(Setting.Revision<Layout> current) {
+    var input =
+        new RoutingInput(
+            current.number(),
+            RoutingVersion.fromLayoutRevision(store.getCopy(), current.number()),
+            IntStream.range(0, current.value().getShards().size())
+                .mapToObj(this::findLeaderId)
+                .toList());
+    if (!input.equals(routingInput)) {
+      RoutingTable newRouting = current.value().createRouting(input.version, input.leaderIds::get);
+      routing = newRouting;
+      dataPlane.setRouting(newRouting);
+      routingInput = input;
     }
   }
 
@@ -365,14 +383,13 @@ public final class ControlPlane implements AutoCloseable {
 
   private void probeLinks() throws InterruptedException {
     if (layout.hasValue()) {
-      linkProbe.probeNodes(
-          layout.getValue().getMemberIds().stream().filter(id -> id != getNodeId()).toList());
+      linkProbe.probeMembers(layout.getValue(), getNodeId());
     }
   }
 
-  private void announceNode() throws InterruptedException {
+  private void announceNode() {
     if (layout.hasValue() && duplicates.ownsNodeId(layout.getValue())) {
-      announcer.announceNode();
+      var _ = announcer.announceNode();
     }
   }
 

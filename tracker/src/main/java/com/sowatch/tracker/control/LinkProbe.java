@@ -5,7 +5,9 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -13,7 +15,7 @@ import java.util.function.ToIntFunction;
 
 /**
  * Pings the members, since the control leader's polls do not show the links between other nodes.
- * One thread probes; any thread may ask.
+ * Only links within a group affect the placement. One thread probes; any thread may ask.
  */
 final class LinkProbe {
   static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -41,6 +43,7 @@ final class LinkProbe {
   private final LongSupplier nanoClock;
   private final Map<Integer, Long> lastPingNsBySenderId = new ConcurrentHashMap<>();
   private volatile Map<Integer, Link> linksByNodeId = Map.of();
+  private int roundCount;
 
   LinkProbe(Messenger messenger, Duration electionTimeout, LongSupplier nanoClock) {
     this.messenger = messenger;
@@ -54,10 +57,27 @@ final class LinkProbe {
         });
   }
 
+  /** Pings the members that share a group with {@code selfId}, and the next of the others. */
+  void probeMembers(Layout layout, int selfId) throws InterruptedException {
+    Set<Integer> nodeIds = new TreeSet<>();
+    layout.groups().stream()
+        .map(Placement::getHostIds)
+        .filter(hostIds -> hostIds.contains(selfId))
+        .forEach(nodeIds::addAll);
+    List<Integer> memberIds = layout.getMemberIds();
+    List<Integer> otherIds =
+        memberIds.stream().filter(id -> id != selfId && !nodeIds.contains(id)).toList();
+    if (!otherIds.isEmpty()) {
+      nodeIds.add(otherIds.get(Math.floorMod(roundCount++, otherIds.size())));
+    }
+    nodeIds.removeIf(id -> id == selfId || !memberIds.contains(id));
+    probeNodes(nodeIds);
+  }
+
   void probeNodes(Collection<Integer> nodeIds) throws InterruptedException {
     Map<Integer, CompletableFuture<Outcome>> outcomes = new TreeMap<>();
     nodeIds.forEach(nodeId -> outcomes.put(nodeId, sendPing(nodeId)));
-    Map<Integer, Link> links = new TreeMap<>();
+    Map<Integer, Link> links = new TreeMap<>(linksByNodeId);
     for (var each : outcomes.entrySet()) {
       Outcome outcome = NodeRpc.awaitResult(each.getValue());
       boolean hasFailed = outcome == Outcome.FAILED;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * which may all have left the cluster, and fetches the layout from an announcer.
  */
 final class NodeAnnouncer {
+  /** Just below the time after which an idle connection would send keepalives instead. */
+  static final Duration INTERVAL = Duration.ofMillis(900);
+
   private static final NodeRpc.Method<TrackerNode, Boolean> ANNOUNCE =
       new NodeRpc.Method<>(
           "node.announce", TrackerNode.class, Boolean.class, Duration.ofSeconds(1));
@@ -24,7 +28,7 @@ final class NodeAnnouncer {
       new NodeRpc.Method<>(
           "node.relocations", Boolean.class, Relocation[].class, Duration.ofSeconds(1));
 
-  /** The interval between announcements, plus the timeout of one to a silent member. */
+  /** The interval between announcements, plus the time to open a connection. */
   private static final Duration FOUNDING_DELAY = Duration.ofMillis(1_500);
 
   /** An operator may stop a leftover tracker in order to found a new cluster. */
@@ -66,20 +70,24 @@ final class NodeAnnouncer {
     return System.nanoTime() - announcementExpiryNs < 0;
   }
 
-  /** If this node is a member, calls all members, and asks the next one for addresses. */
-  void announceNode() throws InterruptedException {
-    List<Integer> memberIds = layout.hasValue() ? layout.getValue().getMemberIds() : List.of();
-    if (memberIds.contains(self.id())) {
-      int nodeId = memberIds.get(Math.floorMod(nextIndex++, memberIds.size()));
-      for (int otherId : memberIds) {
-        if (otherId != nodeId && otherId != self.id()) {
-          var _ = rpc.sendRequest(otherId, ANNOUNCE, self);
-        }
-      }
-      Set<Integer> reachedIds = rpc.callNodes(List.of(nodeId), ANNOUNCE, self).keySet();
-      // Two nodes that have both moved find each other only through a third. A relayed address
-      // never replaces an announced one, or an outdated address could circulate forever.
-      rpc.callNodes(reachedIds, LIST_RELOCATIONS, true).values().stream()
+  /** If this node is a member, calls all others. The result completes when each call has ended. */
+  CompletableFuture<Void> announceNode() {
+    return CompletableFuture.allOf(
+        listOtherIds().stream()
+            .map(nodeId -> rpc.sendRequest(nodeId, ANNOUNCE, self).exceptionally(_ -> false))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  /**
+   * Asks the next member for addresses: two nodes that have both moved find each other only through
+   * a third. A relayed address never replaces an announced one, or an outdated address could
+   * circulate forever.
+   */
+  void fetchRelocations() throws InterruptedException {
+    List<Integer> nodeIds = listOtherIds();
+    if (!nodeIds.isEmpty()) {
+      int nodeId = nodeIds.get(Math.floorMod(nextIndex++, nodeIds.size()));
+      rpc.callNodes(List.of(nodeId), LIST_RELOCATIONS, true).values().stream()
           .flatMap(Arrays::stream)
           .filter(this::isEffective)
           .forEach(each ->
@@ -98,6 +106,14 @@ final class NodeAnnouncer {
     return relocation != null && isEffective(relocation)
         ? relocation.address
         : findLayoutAddress(nodeId);
+  }
+
+  /** Returns none unless this node is a member. */
+  private List<Integer> listOtherIds() {
+    List<Integer> memberIds = layout.hasValue() ? layout.getValue().getMemberIds() : List.of();
+    return memberIds.contains(self.id())
+        ? memberIds.stream().filter(nodeId -> nodeId != self.id()).toList()
+        : List.of();
   }
 
   private boolean isEffective(Relocation relocation) {

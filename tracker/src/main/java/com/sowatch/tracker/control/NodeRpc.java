@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import tools.jackson.core.JacksonException;
 
 /** Typed JSON requests between trackers. Handlers may block: each runs on a virtual thread. */
 public final class NodeRpc implements AutoCloseable {
@@ -62,16 +63,21 @@ public final class NodeRpc implements AutoCloseable {
   /** Sends a request to all of {@code nodeIds} at once, and returns the responses that arrive. */
   public <Q, R> SortedMap<Integer, R> callNodes(
       Collection<Integer> nodeIds, Method<Q, R> method, Q request) throws InterruptedException {
-    Map<Integer, CompletableFuture<Optional<R>>> pending = new HashMap<>();
+    byte[] encoded = Json.toBytes(request);
+    Map<Integer, CompletableFuture<Optional<byte[]>>> pending = new HashMap<>();
     for (int nodeId : nodeIds) {
       pending.put(
           nodeId,
-          sendRequest(nodeId, method, request)
+          messenger
+              .sendRequest(nodeId, method.name, encoded, method.timeout)
               .handle((response, _) -> Optional.ofNullable(response)));
     }
     SortedMap<Integer, R> responses = new TreeMap<>();
     for (var each : pending.entrySet()) {
-      awaitResult(each.getValue()).ifPresent(response -> responses.put(each.getKey(), response));
+      // Parsed here, because large responses would occupy the messenger's few threads.
+      awaitResult(each.getValue())
+          .flatMap(response -> parseResponse(method, response))
+          .ifPresent(response -> responses.put(each.getKey(), response));
     }
     return responses;
   }
@@ -88,6 +94,15 @@ public final class NodeRpc implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
+  }
+
+  /** A response that this release cannot read counts as none. */
+  private static <R> Optional<R> parseResponse(Method<?, R> method, byte[] response) {
+    try {
+      return Optional.ofNullable(Json.MAPPER.readValue(response, method.responseType));
+    } catch (JacksonException _) {
+      return Optional.empty();
+    }
   }
 
   <Q, R> CompletableFuture<R> sendRequest(int nodeId, Method<Q, R> method, Q request) {

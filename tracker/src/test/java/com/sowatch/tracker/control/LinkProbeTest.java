@@ -3,6 +3,8 @@ package com.sowatch.tracker.control;
 import static com.sowatch.replication.HostSettings.DEFAULT_ELECTION_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.sowatch.replication.Messenger;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.control.NodeReport.Links;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class LinkProbeTest extends ModelCluster {
   private Messenger.Handler pingHandler;
+  private final Multiset<Integer> pingedIds = HashMultiset.create();
   private long nowNs;
   private boolean hasFaults = true;
 
@@ -30,6 +33,22 @@ class LinkProbeTest extends ModelCluster {
     hasFaults = false;
     probe.probeNodes(nodeIds);
     assertThat(probe.getLinks()).isEqualTo(Links.HEALTHY);
+  }
+
+  @Test
+  void largeClusterPingsSharedGroupsInEachRoundAndOtherMembersInTurn() throws InterruptedException {
+    foundCluster(30, 60);
+    var probe = new LinkProbe(new MockMessenger(), DEFAULT_ELECTION_TIMEOUT, () -> nowNs);
+    for (int count = 0; count < 30; count++) {
+      probe.probeMembers(layout, 10);
+    }
+
+    assertThat(pingedIds.elementSet()).hasSize(29).doesNotContain(10);
+    assertThat(pingedIds.size()).isLessThanOrEqualTo(30 * (2 * layout.countReplicas(10) + 1));
+    layout.groups().stream()
+        .filter(group -> group.getHostIds().contains(10))
+        .flatMap(group -> group.getHostIds().stream().filter(id -> id != 10))
+        .forEach(id -> assertThat(pingedIds.count(id)).isEqualTo(30));
   }
 
   @Test
@@ -90,6 +109,7 @@ class LinkProbeTest extends ModelCluster {
     @Override
     public CompletableFuture<byte[]> sendRequest(
         int nodeId, String name, byte[] request, Duration timeout) {
+      pingedIds.add(nodeId);
       nowNs += DEFAULT_ELECTION_TIMEOUT.toNanos() + (hasFaults && nodeId == 1 ? 1 : 0);
       return hasFaults && nodeId == 2
           ? CompletableFuture.failedFuture(new ReplicationException("timeout"))

@@ -122,7 +122,7 @@ class NodeAnnouncerTest extends ModelCluster {
     List<Integer> founderIds = List.of(0, 1, 2);
     founderIds.forEach(id -> restartNode(id, layout.getNode(id).replicationAddress()));
 
-    nodes.get(3).announcer.announceNode();
+    nodes.get(3).announcer.announceNode().join();
 
     for (int nodeId : founderIds) {
       assertThat(nodes.get(nodeId).announcer.awaitMember()).isTrue();
@@ -137,7 +137,8 @@ class NodeAnnouncerTest extends ModelCluster {
   private void runAnnouncements() throws InterruptedException {
     for (int step = 0; step < 4 * nodes.size(); step++) {
       for (Node node : nodes.values()) {
-        node.announcer.announceNode();
+        node.announcer.announceNode().join();
+        node.announcer.fetchRelocations();
       }
     }
   }
