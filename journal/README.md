@@ -162,7 +162,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [local-subnets: viewers behind one public address connect locally only by multicast](bugs/local-subnets.md)
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
-- [slow-pre-vote: no new leader while the surviving disks are slow](bugs/slow-pre-vote.md)
+- [slow-commit-retries: after slow commits, viewers take over 3 s to find a successor](bugs/slow-commit-retries.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 
 ### Fixed
@@ -327,6 +327,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [fork-4: the removal of an emptied founder keeps two foundings apart](bugs/fork-4.md)
 - [fork-5: a merge leaves a pinned split on a replaced id](bugs/fork-5.md)
 - [forked-log: a returning replica keeps the log of a lost history](bugs/forked-log.md)
+- [slow-pre-vote: no new leader while the surviving disks are slow](bugs/slow-pre-vote.md)
 - [old-fork: a fork of the control table is not detected after 16 terms](bugs/old-fork.md)
 - [forked-shard-log: replicas of two histories serve one shard](bugs/forked-shard-log.md)
 - [founding-1: a second founding's maps replace the first's](bugs/founding-1.md)
