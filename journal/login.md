@@ -42,6 +42,7 @@ Cached keys are not enough: tokens often last 5 minutes, and a provider that is 
 | **While the JWKS fails, accept an expired token from the holder of an unexpired credential of its subject** | Chosen, for 4 hours. The entitlement is the last one that the provider stated |
 
 If only the token endpoint fails, the service cannot tell. The SDK then plays on until its pass expires, which a client could do anyway.
+My first version answered such a renewal with 401 before it looked at the title, which hid a withdrawal from a viewer that reached no tracker.
 
 Nimbus's `JWKSourceBuilder` has a cache and an outage tolerance, but loses its keys in a restart, and does not tell a caller that the provider is down. `JwksCache` does, and Nimbus does all parsing and verification.
 
@@ -76,3 +77,5 @@ A cold join takes 4.3 to 4.6 ms without a login ([join-cost.md](join-cost.md)). 
 ## Tests
 
 `LoginTest` and `RevocationTest` run a tracker, a server, the account service and the SDK against an identity provider on loopback.
+The system test `viewer/login_outage_and_revocation` runs real processes. In one run, `watch` played through an outage of 150 s with passes of 120 s, and answered 403 24.7 s after the start of `subject revoke`.
+Its token had expired, so that is the slow path: a heartbeat, and then the 15 s wait.

@@ -18,6 +18,7 @@ import com.nimbusds.jwt.PlainJWT;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.client.AccessRefusedException;
 import com.sowatch.client.HttpAccountClient;
+import com.sowatch.client.TitleWithdrawnException;
 import com.sowatch.protocol.ViewerIds;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.TitleDescriptor;
@@ -142,6 +143,26 @@ class LoginTest {
     assertNotGranted(() -> client.fetchDescriptor("series/1", joined));
     assertLoginRejected(
         () -> new HttpAccountClient(fixture.service.getUri()).fetchCredential(credential));
+  }
+
+  @Test
+  void renewalWithAnExpiredTokenShowsAWithdrawal() throws IOException {
+    Credential credential = fetchCredential(provider.issueToken("kim"), null);
+    TitleDescriptor film = fixture.awaitDescriptor(provider.issueToken("kim"), "film");
+    HttpAccountClient client = fixture.createClient(provider.issueExpiredToken("kim", 60));
+
+    fixture.single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
+
+    try {
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() ->
+              assertThatThrownBy(() -> client.renewDescriptor(film, credential))
+                  .isInstanceOf(TitleWithdrawnException.class));
+    } finally {
+      fixture.single.runner.runCommand("policy", "withdraw-title", "film", "--undo");
+      fixture.awaitDescriptor(provider.issueToken("kim"), "film");
+    }
   }
 
   @Test

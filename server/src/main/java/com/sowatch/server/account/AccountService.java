@@ -264,7 +264,16 @@ public final class AccountService implements AutoCloseable {
       call.setResponseHeader("WWW-Authenticate", "Bearer");
       throw new HttpError(401, "an unexpired viewer credential is required");
     }
-    Entitlement entitlement = access.authorizeDescriptor(call, viewer);
+    Entitlement entitlement;
+    try {
+      entitlement = access.authorizeDescriptor(call, viewer);
+    } catch (HttpError e) {
+      // A viewer plays on without a valid login token, so its renewal must show a withdrawal.
+      if (e.getStatus() != 403 && parseTitleId(call) != null) {
+        checkNotStopped(call, new TitleSelector(findTitleName(call), parseTitleId(call)));
+      }
+      throw e;
+    }
     sendSecret(call, createDescriptor(call, findTitleName(call), viewer, entitlement).toJson());
   }
 
@@ -373,17 +382,7 @@ public final class AccountService implements AutoCloseable {
       throws IOException, InterruptedException {
     Integer titleId = parseTitleId(call);
     var title = new TitleSelector(name, titleId);
-    TitleRecord record = findStoppedRecord(title);
-    if (record != null) {
-      catalogue.requestPoll(POLL_TIMEOUT);
-      record = findStoppedRecord(title);
-    }
-    if (record != null) {
-      if (catalogue.getSilence().compareTo(POLL_TIMEOUT) >= 0) {
-        markStale(call); // The unanswered poll might have shown an undo.
-      }
-      throw new HttpError(410, record.describeState());
-    }
+    checkNotStopped(call, title);
     TitleLocation location = locations.locateTitle(title, address);
     checkAvailable(location.entry());
     if (catalogue.isCurrent()) {
@@ -400,6 +399,20 @@ public final class AccountService implements AutoCloseable {
       throw new HttpError(410, new TitleRecord(location.entry(), state, 0, 0).describeState());
     }
     return location;
+  }
+
+  private void checkNotStopped(HttpCall call, TitleSelector title) throws HttpError {
+    TitleRecord record = findStoppedRecord(title);
+    if (record != null) {
+      catalogue.requestPoll(POLL_TIMEOUT);
+      record = findStoppedRecord(title);
+    }
+    if (record != null) {
+      if (catalogue.getSilence().compareTo(POLL_TIMEOUT) >= 0) {
+        markStale(call); // The unanswered poll might have shown an undo.
+      }
+      throw new HttpError(410, record.describeState());
+    }
   }
 
   private @Nullable TitleRecord findStoppedRecord(TitleSelector title) {
