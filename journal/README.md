@@ -124,6 +124,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The redesigned tracker, measured as a whole](tracker-redesign.md)
 - [A shard's state in flat tables](flat-tables.md)
 - [Running on many machines](scale.md)
+- [A network device that drops replies](send-throttle.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [The baseline commit](baseline.md)
 - [What release 0.1 measured](release-results.md)

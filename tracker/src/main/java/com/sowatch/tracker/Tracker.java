@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
+import com.sowatch.core.admission.SendThrottle;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
@@ -35,6 +36,7 @@ import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.RepeatingTask;
 import com.sowatch.tracker.control.SplitRealigner;
 import com.sowatch.tracker.linux.CpuConfinement;
+import com.sowatch.tracker.linux.DeviceLossSampler;
 import com.sowatch.tracker.map.ControlMapCluster;
 import com.sowatch.tracker.map.MapService;
 import com.sowatch.tracker.metadata.MetadataRepair;
@@ -245,6 +247,12 @@ public final class Tracker implements AutoCloseable {
     addPart(
             new RepeatingTask(
                 "cpu-quota", Duration.ofSeconds(1), new CpuConfinement()::updateAffinity))
+        .start();
+    var deviceLoss =
+        new DeviceLossSampler(DeviceLossSampler.COUNTER_FILE, dataPlane.getSendThrottle());
+    addPart(
+            new RepeatingTask(
+                "device-loss", Duration.ofMillis(SendThrottle.PERIOD_MS), deviceLoss::sampleLoss))
         .start();
     addPart(new RepeatingTask("key-reload", Duration.ofSeconds(1), reloadKeys)).start();
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Combines the results of a run's hosts. */
@@ -21,6 +22,9 @@ final class MergeCommand implements Callable<Integer> {
   @Parameters(arity = "1..*", paramLabel = "RESULT", description = "The result file of every host.")
   List<Path> files;
 
+  @Option(names = "--partial", description = "Write a void report if results are missing.")
+  boolean isPartial;
+
   @Mixin ReportOptions reportOptions;
 
   @Override
@@ -30,6 +34,7 @@ final class MergeCommand implements Callable<Integer> {
     for (Path file : files.subList(1, files.size())) {
       merger.addResult(HostResult.readFile(file));
     }
-    return reportOptions.publishReport(merger.createReport());
+    return reportOptions.publishReport(
+        isPartial ? merger.createPartialReport() : merger.createReport());
   }
 }

@@ -91,6 +91,20 @@ class MergeCommandTest {
   }
 
   @Test
+  void partialOptionReportsTheRemainingHostsAsVoid() throws IOException {
+    Path file = directory.resolve("report.json");
+
+    LabInvocation merge =
+        LabInvocation.runLab("merge", writeResult("run", 1, 2), "--partial", "--report=" + file);
+
+    assertThat(merge.status()).isEqualTo(1);
+    assertThat(merge.output()).contains("Void run", "the first is that of host 0");
+    JsonNode report = Report.readReport(file).json();
+    assertThat(report.get("list_count").asInt()).isEqualTo(1);
+    assertThat(report.get("violation_count").asInt()).isZero();
+  }
+
+  @Test
   void voidsARunInWhichOneHostLagged() throws IOException {
     Path lagging = writeResult("run", 1, 2);
     HostResult result = HostResult.readFile(lagging);

@@ -210,7 +210,8 @@ public final class AdmissionController {
 
   /** Call in each cycle of a thread that leads a shard, with the thread's CPU time. */
   public void recordCpuTime(long cpuMs, long nowMs) {
-    if (meter.detectStarvation(cpuMs, nowMs)) {
+    // With a processor for each thread, the time goes to a hypervisor or to other processes.
+    if (meter.detectStarvation(cpuMs, nowMs) && node.hasProcessorShortage()) {
       node.starvedUntilMs = nowMs + STARVATION_HOLD_MS;
     }
   }

@@ -1,5 +1,6 @@
 package com.sowatch.core.admission;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /**
@@ -7,12 +8,14 @@ import java.util.function.IntSupplier;
  * time of the whole process. Thread-safe.
  */
 public final class TrackerCapacity {
+  public final SendThrottle sendThrottle = new SendThrottle();
   final RetryQuota retryQuota;
   private final PacketLimitEstimator estimator;
   private final Pacer pacer;
   private final JoinReserve reserve;
   private final BatchStretch stretch = new BatchStretch();
   private IntSupplier schedulingDelayMs = () -> 0;
+  private BooleanSupplier hasProcessorShortage = () -> true;
 
   /** Until then, a thread that leads a shard counts as short of CPU time. */
   volatile long starvedUntilMs = Long.MIN_VALUE;
@@ -37,6 +40,15 @@ public final class TrackerCapacity {
   /** Sets the source of how long the process's threads currently wait for a processor. */
   public synchronized void setSchedulingDelay(IntSupplier newSchedulingDelayMs) {
     schedulingDelayMs = newSchedulingDelayMs;
+  }
+
+  /** Sets the source of whether there are fewer processors than serving threads. */
+  public synchronized void setProcessorShortage(BooleanSupplier newHasProcessorShortage) {
+    hasProcessorShortage = newHasProcessorShortage;
+  }
+
+  synchronized boolean hasProcessorShortage() {
+    return hasProcessorShortage.getAsBoolean();
   }
 
   synchronized int getSchedulingDelayMs() {

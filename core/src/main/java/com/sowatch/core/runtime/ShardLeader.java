@@ -307,9 +307,23 @@ public final class ShardLeader {
               shard.getShardCountRecord().getRecordedCount()));
       pendingBytes += batch.records().length;
       replies = runtime.transport.createReplyBuffer();
+      int sendCount = replyCount + batch.notices().size();
       replyCount = 0;
       pendingExchanges.onBatchProposed();
-      log.proposeRecords(batch.records(), this::completeBatch);
+      log.proposeRecords(batch.records(), isCommitted -> throttleBatch(isCommitted, sendCount));
+    }
+  }
+
+  /** Batches commit in order, so the oldest one has committed whichever task runs first. */
+  private void throttleBatch(boolean isCommitted, int sendCount) {
+    long delayMs =
+        isCommitted
+            ? node.capacity.sendThrottle.reserveDatagrams(sendCount, runtime.scheduler.readMs())
+            : 0;
+    if (delayMs == 0) {
+      completeBatch(isCommitted);
+    } else {
+      runtime.scheduler.scheduleTask(() -> completeBatch(true), delayMs);
     }
   }
 

@@ -55,6 +55,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   final ClientTransport<D> transport;
   private final BatchInterval interval;
   private final LoadMeter meter;
+  private final RandomGenerator random;
   final AdmissionController admission;
   private final DatagramQueue<D> received;
   private final HeldExchanges held = new HeldExchanges();
@@ -76,6 +77,10 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   /** The queue holds more of a burst than the receive buffer, so reading goes before handling. */
   private boolean isReadUnfinished;
 
+  // Of the current read.
+  private int readCount;
+  private double discardedShare;
+
   /** {@code maxReadPauseMs} is how long the receive buffer lasts under the highest load. */
   public ShardRuntime(
       NodeContext node,
@@ -89,6 +94,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     this.transport = transport;
     this.observer = observer;
     interval = new BatchInterval(node.batchIntervalMs, maxReadPauseMs);
+    this.random = random;
     lastCycleMs = scheduler.readMs();
     meter = new LoadMeter(observer::onBusy, lastCycleMs);
     admission = new AdmissionController(meter, node.capacity, random, lastCycleMs);
@@ -201,12 +207,23 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
 
   /** Queues a datagram of the current read. */
   public void addDatagram(D datagram) {
-    meter.recordReceipt(datagram.getReceivedMs());
-    received.addDatagram(datagram);
+    if (readCount++ == 0) {
+      discardedShare = node.capacity.sendThrottle.getDiscardedShare(scheduler.readMs());
+    }
+    if (discardedShare > 0
+        && !datagram.claimsServerRole()
+        && random.nextDouble() < discardedShare) {
+      discardDatagram(datagram);
+    } else {
+      meter.recordReceipt(datagram.getReceivedMs());
+      received.addDatagram(datagram);
+    }
   }
 
   /** Ends a read, which may have left datagrams in the socket. */
   public void finishRead(boolean isSocketEmpty) {
+    node.capacity.sendThrottle.recordReceipts(readCount);
+    readCount = 0;
     // A read of probes or forgeries has added no datagram.
     meter.recordIdleTime(scheduler.readMs());
     isReadUnfinished = !isSocketEmpty && !received.isFull();
@@ -365,6 +382,8 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private void answerExchange(Sender sender, Exchange exchange) {
     Reply refusal = dispatchExchange(sender, exchange, scheduler.readMs());
     if (refusal != null) {
+      // It is not held, but delays the batches.
+      node.capacity.sendThrottle.reserveDatagrams(1, scheduler.readMs());
       transport.sendReply(sender, refusal);
     }
   }

@@ -106,8 +106,10 @@ class AdmissionControllerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, false", "500, true"})
-  void busyFollowerIsShedOnlyWhileALeaderWaitsForAProcessor(int leaderCpuMs, boolean isShed) {
+  @CsvSource({"1000, true, false", "500, true, true", "500, false, false"})
+  void busyFollowerIsShedOnlyWhileALeaderWaitsForAProcessor(
+      int leaderCpuMs, boolean hasProcessorShortage, boolean isShed) {
+    node.setProcessorShortage(() -> hasProcessorShortage);
     var followerMeter = new LoadMeter(_ -> {}, 0);
     var follower = new AdmissionController(followerMeter, node, new SplittableRandom(2), 0);
     meter.recordBusyTime(500);

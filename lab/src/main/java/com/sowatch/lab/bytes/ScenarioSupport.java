@@ -42,6 +42,7 @@ final class ScenarioSupport {
     Viewers viewers = scenario.viewers();
     refuseIf(!scenario.trackers().splitHotTitles(), "trackers.split_hot_titles: false");
     refuseIf(scenario.trackers().packetLimit() != null, "trackers.packet_limit");
+    refuseIf(scenario.trackers().sendLimit() != null, "trackers.send_limit");
     refuseIf(scenario.trackers().cpuLimit() != null, "trackers.cpu_limit");
     refuseIf(scenario.trackers().copyBudgetPercent() > 0, "trackers.copy_budget_percent");
     refuseIf(scenario.protocolViewerShare() > 0, "protocol viewers");

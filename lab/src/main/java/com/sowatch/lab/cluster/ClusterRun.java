@@ -59,6 +59,9 @@ public final class ClusterRun {
     if (scenario.trackers().cpuLimit() != null) {
       throw new IllegalArgumentException("cluster mode cannot set cpu_limit; use --tracker-cpus");
     }
+    if (scenario.trackers().sendLimit() != null) {
+      throw new IllegalArgumentException("cluster mode cannot set send_limit; use --mode sim");
+    }
     double viewerSeconds = scenario.getViewerCount() * scenario.getEndMs() / 1e3;
     settings =
         new RecorderSettings(

@@ -74,13 +74,21 @@ public final class ResultMerger {
 
   /** Returns the report. Every host's result must have been added. */
   public Report createReport() {
-    int missingCount = run.hostCount() - hostIndexes.cardinality();
-    if (missingCount > 0) {
-      throw new IllegalArgumentException(
-          "the results of %d of %d hosts are missing; the first is that of host %d"
-              .formatted(missingCount, run.hostCount(), hostIndexes.nextClearBit(0)));
+    if (hostIndexes.cardinality() < run.hostCount()) {
+      throw new IllegalArgumentException(describeMissingResults());
     }
-    total.completeChecks();
+    return createPartialReport();
+  }
+
+  /** Returns the report of the results so far, which is void if any is missing. */
+  public Report createPartialReport() {
+    if (hostIndexes.cardinality() < run.hostCount()) {
+      // Every listing of a missing host's source would count as a violation.
+      voidReasons.add(
+          "lists were not compared with their sources, because " + describeMissingResults());
+    } else {
+      total.completeChecks();
+    }
     // A few slow hosts stay in every figure, where their lag counts as the system's latency.
     if (100 * laggingViewerCount > MAX_LAGGING_VIEWER_PERCENT * total.getMeanViewerCount()) {
       voidReasons.addAll(lagDescriptions);
@@ -108,6 +116,14 @@ public final class ResultMerger {
     return Report.createReport(
         run,
         new RunResult(total, extras, voidReasons.stream().limit(MAX_VOID_REASON_COUNT).toList()));
+  }
+
+  private String describeMissingResults() {
+    return "the results of %d of %d hosts are missing; the first is that of host %d"
+        .formatted(
+            run.hostCount() - hostIndexes.cardinality(),
+            run.hostCount(),
+            hostIndexes.nextClearBit(0));
   }
 
   private Map<String, Object> describeClusterRun(long maxLagMs) {

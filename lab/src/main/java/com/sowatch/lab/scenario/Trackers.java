@@ -4,6 +4,7 @@ import com.sowatch.configuration.Default;
 import com.sowatch.configuration.Range;
 import com.sowatch.core.Traversal;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param admissionLimit each tracker's limit, as a multiple of the mean tracker's steady load
  * @param packetLimit the datagrams a second that reach each tracker from the end of the warm-up, as
  *     a multiple of the busiest tracker's steady load
+ * @param sendLimit likewise the datagrams that a simulated tracker can send. Its network drops the
+ *     others, and the same share of its replication traffic
  * @param cpuLimit likewise the exchanges that a simulated serving thread can handle, as a multiple
  *     of the busiest thread's steady load; replaces {@link Timing#exchangeMicroseconds}
- * @param limitRamp the time in which those two limits fall to their values
+ * @param limitRamp the time in which those limits fall to their values
  * @param serverPrice null for the product's default
  * @param copyBudgetPercent above 0, every uploader also allows copies, without a limit of its own
  * @param timing applies to simulated trackers only
@@ -28,6 +31,7 @@ public record Trackers(
     @Range(max = 10) Duration roundTrip,
     @Range(min = 0.01) @Nullable Double admissionLimit,
     @Range(min = 0.01) @Nullable Double packetLimit,
+    @Range(min = 0.01) @Nullable Double sendLimit,
     @Range(min = 0.01) @Nullable Double cpuLimit,
     @Default("0s") Duration limitRamp,
     @Range(max = 1_000) @Nullable Double serverPrice,
@@ -65,12 +69,13 @@ public record Trackers(
       @Default("20s") @Range(min = 0.001) Duration compileTime) {}
 
   public boolean hasCapacityLimit() {
-    return packetLimit != null || cpuLimit != null;
+    return packetLimit != null || sendLimit != null || cpuLimit != null;
   }
 
   /** Returns whether the steady load alone exceeds a limit. */
   public boolean isAboveCapacity() {
-    return (packetLimit != null && packetLimit < 1) || (cpuLimit != null && cpuLimit < 1);
+    return Stream.of(packetLimit, sendLimit, cpuLimit)
+        .anyMatch(limit -> limit != null && limit < 1);
   }
 
   /** Returns the value of {@code limit} at {@code elapsedMs} after the end of the warm-up. */
@@ -91,6 +96,7 @@ public record Trackers(
         roundTrip,
         admissionLimit,
         packetLimit,
+        sendLimit,
         cpuLimit,
         limitRamp,
         serverPrice,

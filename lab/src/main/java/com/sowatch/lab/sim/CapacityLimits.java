@@ -1,15 +1,27 @@
 package com.sowatch.lab.sim;
 
+import com.sowatch.core.admission.SendThrottle;
 import com.sowatch.lab.network.PacketLimiter;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.Trackers;
 
 /** One simulated tracker's CPU cost and packet limit. The limits start with the scoring. */
 final class CapacityLimits {
+  /** TCP's retransmissions delay a commit by this much times the square of the loss (measured). */
+  private static final int RETRANSMISSION_DELAY_MS = 6_000;
+
+  private static final double SEND_LOSS_WINDOW_MS = 300;
+
   private final Trackers settings;
   private final double exchangeCostMs;
   private final long startMs;
   private final PacketLimiter packetLimiter;
+  private final PacketLimiter sendLimiter;
+  private long sentCount;
+  private long droppedCount;
+  private long lastSendMs;
+  private double recentSendCount;
+  private double recentDropCount;
 
   // The steady exchanges a second of the busiest tracker and thread; 0 during the warm-up.
   private double trackerRate;
@@ -22,6 +34,7 @@ final class CapacityLimits {
     exchangeCostMs = settings.timing().exchangeMicroseconds() / 1_000;
     startMs = scenario.getWarmUpMs();
     packetLimiter = new PacketLimiter(scenario);
+    sendLimiter = PacketLimiter.createForSending(scenario);
   }
 
   void setSteadyRates(double newTrackerRate, double newThreadRate) {
@@ -50,5 +63,34 @@ final class CapacityLimits {
   /** Returns false if the network drops a datagram that arrives now. */
   boolean tryPassPacket(long nowMs) {
     return packetLimiter.tryPassPacket(trackerRate, nowMs);
+  }
+
+  /** Returns false if the network device drops a datagram that the tracker sends now. */
+  boolean trySendPacket(long nowMs) {
+    if (settings.sendLimit() == null) {
+      return true;
+    }
+    // Each thread has a time of its own.
+    double decay = StrictMath.exp(-Math.max(0, nowMs - lastSendMs) / SEND_LOSS_WINDOW_MS);
+    lastSendMs = Math.max(lastSendMs, nowMs);
+    int dropCount = sendLimiter.tryPassPacket(trackerRate, lastSendMs) ? 0 : 1;
+    sentCount += 1 - dropCount;
+    droppedCount += dropCount;
+    recentSendCount = recentSendCount * decay + 1;
+    recentDropCount = recentDropCount * decay + dropCount;
+    return dropCount == 0;
+  }
+
+  /** Passes the device's counts since the previous call to {@code throttle}. */
+  void reportSendLoss(SendThrottle throttle) {
+    throttle.recordLoss(sentCount, droppedCount);
+    sentCount = 0;
+    droppedCount = 0;
+  }
+
+  /** Returns what the device's drops add to a commit. */
+  long getRetransmissionDelayMs() {
+    double loss = recentDropCount / Math.max(1, recentSendCount);
+    return Math.round(RETRANSMISSION_DELAY_MS * loss * loss);
   }
 }

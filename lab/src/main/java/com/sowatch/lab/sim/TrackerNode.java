@@ -5,6 +5,7 @@ import com.sowatch.alto.Topology;
 import com.sowatch.core.PeerPolicy;
 import com.sowatch.core.Sender;
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.admission.SendThrottle;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.runtime.NodeContext;
 import com.sowatch.lab.network.DatagramModel;
@@ -102,6 +103,9 @@ final class TrackerNode {
     cpu = new ProcessCpu(world.scenario());
     exchangeCounts = new long[world.scenario().trackers().shards()];
     context = startProcess(routing, world.getMap(0));
+    if (world.scenario().trackers().sendLimit() != null) {
+      wheel.schedule(SendThrottle.PERIOD_MS, this::sampleSendLoss);
+    }
   }
 
   static Endpoint getEndpoint(int index) {
@@ -143,7 +147,8 @@ final class TrackerNode {
   long getCommitDelayMs(long nowMs) {
     return nowMs < slowDiskEndMs
         ? slowCommitDelayMs
-        : world.scenario().trackers().timing().commitDelay().toMillis();
+        : world.scenario().trackers().timing().commitDelay().toMillis()
+            + limits.getRetransmissionDelayMs();
   }
 
   void limitAdmission(double exchangesPerSecond) {
@@ -158,7 +163,7 @@ final class TrackerNode {
 
   void sendReply(long peerId, Reply reply, long nowMs) {
     digest.addReply(reply);
-    if (nowMs >= replyPartitionEndMs) {
+    if (limits.trySendPacket(nowMs) && nowMs >= replyPartitionEndMs) {
       sendCopy(peerId, reply, datagrams.sampleDelayMs(nowMs), nowMs);
       sendCopy(peerId, reply, datagrams.sampleDuplicateDelayMs(nowMs), nowMs);
     }
@@ -174,7 +179,10 @@ final class TrackerNode {
     digest.addMessage(message);
     Endpoint target = recipient.getOrigin();
     int delayMs = datagrams.sampleDelayMs(nowMs);
-    if (target != null && delayMs != DatagramModel.LOST && nowMs >= replyPartitionEndMs) {
+    if (target != null
+        && limits.trySendPacket(nowMs)
+        && delayMs != DatagramModel.LOST
+        && nowMs >= replyPartitionEndMs) {
       messageNetwork.accept(
           new Datagram.OutboundMessage(
               recipient.getPeerId(), message, origin, target, nowMs + delayMs));
@@ -245,6 +253,11 @@ final class TrackerNode {
             defaults.withdrawnTitleIds(),
             defaults.serverOnlyIsps(),
             defaults.drainedGroupNames());
+  }
+
+  private void sampleSendLoss(long nowMs) {
+    limits.reportSendLoss(context.capacity.sendThrottle);
+    wheel.schedule(nowMs + SendThrottle.PERIOD_MS, this::sampleSendLoss);
   }
 
   private void onArrival(Datagram.Inbound datagram, long nowMs) {

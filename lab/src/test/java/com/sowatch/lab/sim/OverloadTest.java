@@ -84,6 +84,18 @@ class OverloadTest {
     assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
   }
 
+  @Test
+  void burstThatTheNetworkDeviceDropsCausesNoLastingCollapse() throws IOException {
+    Measurements run =
+        runScenario(
+            "send_limit: 1.5",
+            "{at: 10s, event: slow_tracker_disk, tracker: all, duration: 3s, commit_delay: 900ms}");
+
+    assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 20, 60))
+        .isGreaterThan(3 * sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 0, 10));
+    assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
+  }
+
   @ExpectedFailure("limit-probe")
   @ParameterizedTest
   @EnumSource

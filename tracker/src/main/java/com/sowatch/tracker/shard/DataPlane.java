@@ -3,6 +3,7 @@ package com.sowatch.tracker.shard;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.admission.SendThrottle;
 import com.sowatch.core.member.ClockReadings;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.runtime.NodeContext;
@@ -250,6 +251,10 @@ public final class DataPlane implements AutoCloseable {
    */
   public ExchangeHandler createExchangeHandler(Messenger messenger) {
     return new ExchangeHandler(node, new ExchangeForwarder(this, node, messenger));
+  }
+
+  public SendThrottle getSendThrottle() {
+    return node.context.capacity.sendThrottle;
   }
 
   public DataPlaneMetrics getMetrics() {

@@ -42,6 +42,8 @@ final class NodeState {
     this.keyRing = keyRing;
     context = new NodeContext(settings.batchIntervalMs(), this::findHint, MonotonicClock.readMs());
     context.capacity.setSchedulingDelay(SchedulingDelay.PROCESS::getTypicalMs);
+    context.capacity.setProcessorShortage(
+        () -> Runtime.getRuntime().availableProcessors() < settings.threadCount());
     Integer limit = settings.maxExchangesPerSecond();
     if (limit != null) {
       context.limitAdmission(limit);

@@ -1,0 +1,88 @@
+package com.sowatch.core.admission;
+
+/**
+ * Holds a tracker's replies to the rate that its network device carries. Thread-safe. See
+ * journal/send-throttle.md.
+ *
+ * <p>A device that drops replies drops replication's packets too. Commits then outlast the clients'
+ * timeouts, every client repeats every exchange, and each late commit releases another burst. So
+ * replies wait here instead, and requests are discarded while they wait long. That looks like a
+ * limit in front of the socket, for which {@link PacketLimitEstimator} paces the viewers.
+ */
+public final class SendThrottle {
+  /** How often {@link #recordLoss} must be called. */
+  public static final int PERIOD_MS = 100;
+
+  /** TCP repairs this much loss without a timeout. */
+  private static final double TOLERATED_LOSS = 0.02;
+
+  /** Keeps a stray drop on an idle device from counting as a loss. */
+  private static final int MIN_PACKET_COUNT = 100;
+
+  /** A stall of the device drops everything for a period, whatever the rate. */
+  private static final double MAX_DECREASE = 0.15;
+
+  private static final double INCREASE = 0.01;
+
+  /** Over the sent rate, at a loss. If only bursts caused it, spacing them is enough. */
+  private static final double MAX_HEADROOM = 1.5;
+
+  /** Datagrams a second. An idle tracker's rate says nothing about its device. */
+  private static final int MIN_RATE = 200;
+
+  /** Of the received rate. It bounds the harm if other traffic causes the drops. */
+  private static final double MIN_RATE_SHARE = 0.4;
+
+  // Between these waits, the discarded share rises from 0 to 1. A list request is repeated at 100.
+  private static final int MIN_DISCARD_WAIT_MS = 10;
+  private static final int MAX_DISCARD_WAIT_MS = 60;
+
+  private static final int RATE_WINDOW_MS = 500;
+
+  private final MovingRate sentRate = new MovingRate(RATE_WINDOW_MS);
+  private final MovingRate receivedRate = new MovingRate(RATE_WINDOW_MS);
+  private int periodSentCount;
+  private int periodReceivedCount;
+  private double maxPerSecond = Double.POSITIVE_INFINITY;
+
+  /** When the reserved datagrams will have left. */
+  private double idleMs = Double.NEGATIVE_INFINITY;
+
+  /** Call with the device's packet counts since the previous call. */
+  public synchronized void recordLoss(long sentCount, long droppedCount) {
+    sentRate.addEvents(periodSentCount, PERIOD_MS);
+    receivedRate.addEvents(periodReceivedCount, PERIOD_MS);
+    double rate = Math.max(sentRate.getPerSecond(), 1_000.0 * periodSentCount / PERIOD_MS);
+    periodSentCount = 0;
+    periodReceivedCount = 0;
+    double loss = (double) droppedCount / Math.max(MIN_PACKET_COUNT, sentCount + droppedCount);
+    double newRate =
+        loss > TOLERATED_LOSS
+            ? Math.min(maxPerSecond, MAX_HEADROOM * rate) * (1 - Math.min(loss, MAX_DECREASE))
+            : maxPerSecond * (1 + INCREASE);
+    maxPerSecond =
+        Math.max(newRate, Math.max(MIN_RATE, MIN_RATE_SHARE * receivedRate.getPerSecond()));
+  }
+
+  /** Returns in how many milliseconds {@code datagramCount} datagrams may be sent together. */
+  public synchronized long reserveDatagrams(int datagramCount, long nowMs) {
+    periodSentCount += datagramCount;
+    if (maxPerSecond == Double.POSITIVE_INFINITY) {
+      return 0;
+    }
+    double startMs = Math.max(idleMs, (double) nowMs);
+    idleMs = startMs + 1_000.0 * datagramCount / maxPerSecond;
+    return (long) (startMs - nowMs);
+  }
+
+  /** Call with the requests of each read, discarded ones included. */
+  public synchronized void recordReceipts(int datagramCount) {
+    periodReceivedCount += datagramCount;
+  }
+
+  /** Returns the share of the viewers' requests to discard now. */
+  public synchronized double getDiscardedShare(long nowMs) {
+    return Math.clamp(
+        (idleMs - nowMs - MIN_DISCARD_WAIT_MS) / (MAX_DISCARD_WAIT_MS - MIN_DISCARD_WAIT_MS), 0, 1);
+  }
+}

@@ -1,0 +1,74 @@
+package com.sowatch.core.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SendThrottleTest {
+  private static final int TICK_MS = 20;
+
+  private final SendThrottle throttle = new SendThrottle();
+  private long nowMs;
+
+  @Test
+  void holdsNothingWithoutLossOrAfterAStrayDrop() {
+    throttle.recordLoss(0, 1);
+    runTraffic(50_000, 60_000, 0, 5);
+
+    assertThat(throttle.reserveDatagrams(100_000, nowMs)).isZero();
+    assertThat(throttle.reserveDatagrams(100_000, nowMs)).isZero();
+    assertThat(throttle.getDiscardedShare(nowMs)).isZero();
+  }
+
+  @Test
+  void answersWhatTheDeviceCarries() {
+    runTraffic(100_000, 60_000, 0, 5);
+
+    assertThat(runTraffic(100_000, 60_000, 0, 20)).isBetween(57_000.0, 63_000.0);
+  }
+
+  @Test
+  void spreadsTheBatchesOfALateCommit() {
+    runTraffic(100_000, 50_000, 0, 5);
+    nowMs += 500;
+
+    assertThat(throttle.reserveDatagrams(1_000, nowMs)).isZero();
+    assertThat(throttle.reserveDatagrams(1_000, nowMs)).isBetween(18L, 22L);
+    assertThat(throttle.reserveDatagrams(1_000, nowMs)).isBetween(36L, 44L);
+  }
+
+  @Test
+  void recoversOnceTheDeviceDoes() {
+    runTraffic(100_000, 60_000, 0, 5);
+    runTraffic(100_000, 200_000, 0, 7);
+
+    assertThat(runTraffic(100_000, 200_000, 0, 1)).isEqualTo(100_000);
+  }
+
+  @Test
+  void lossFromOtherTrafficLeavesPartOfTheRequestsAnswered() {
+    runTraffic(100_000, 200_000, 5_000, 10);
+
+    assertThat(runTraffic(100_000, 200_000, 5_000, 10)).isGreaterThan(39_000);
+  }
+
+  /** Returns the mean rate of replies. Rates are for each second. */
+  private double runTraffic(int requestRate, int deviceRate, int otherDropCount, int seconds) {
+    long totalCount = 0;
+    for (int period = 0; period < 1_000 * seconds / SendThrottle.PERIOD_MS; period++) {
+      int replyCount = 0;
+      for (int tick = 0; tick < SendThrottle.PERIOD_MS / TICK_MS; tick++) {
+        nowMs += TICK_MS;
+        int requestCount = requestRate * TICK_MS / 1_000;
+        int handledCount = (int) (requestCount * (1 - throttle.getDiscardedShare(nowMs)));
+        throttle.recordReceipts(requestCount);
+        throttle.reserveDatagrams(handledCount, nowMs);
+        replyCount += handledCount;
+      }
+      int sentCount = Math.min(replyCount, deviceRate * SendThrottle.PERIOD_MS / 1_000);
+      throttle.recordLoss(sentCount, replyCount - sentCount + otherDropCount);
+      totalCount += replyCount;
+    }
+    return (double) totalCount / seconds;
+  }
+}

@@ -1,0 +1,42 @@
+# A network device that drops replies
+
+## Problem
+In the [first run of `zone-faults` with 2M viewers](where-the-time-goes.md#runs), one tracker's power loss began a collapse that never ended. A survivor with three shards had to send 57,000 replies a second, and its virtual device carried 56,000 to 85,000.
+
+1. The device dropped 12,000 to 27,000 packets a second, replication's among them. `SO_PRIORITY` had no effect, because the drops were behind the queueing discipline. The send calls succeeded.
+2. TCP's retransmissions raised the time from a decision to its reply from 20 ms to 100 to 600 ms.
+3. That is beyond the clients' timeouts, so they repeated their exchanges at the leader and its successor. The cluster received 1.5 to 2.4 times its load.
+4. Each late commit released several batches at once, which overflowed the device's queue of 2,000 packets at any mean rate.
+5. The packet limit's estimator saw nothing. By design it ignores a retry whose first copy arrived, and all retries while commits are slow.
+
+## The simulator
+It had only a limit in front of the socket. `send_limit` drops a tracker's outgoing datagrams beyond a burst of 40 ms, and delays its commits by 6 s times the square of the loss. That fits the run's 3%, 17% and 28% of loss, with 25, 100 to 300, and 600 ms.
+The model has no election from lost heartbeats, and is harsher than the machines were: it collapses well below the limit.
+
+## Options
+`scenarios/send-limit.yaml`, seed 1: a tracker is killed at 10 s. Clients normally send 1,000 exchanges a second. Figures are for 30 to 90 s.
+
+| Design | Limit | Sent a second | Timely acknowledgements a second | Peer expiries | Server share |
+|---|---|---|---|---|---|
+| For comparison, `packet_limit` | 1.55 | 990 | 980 | 2 | 4% |
+| None | 1.55 | 1,690 | 330 | 3,860 | 53 to 72% |
+| Discard a share of the requests that grows with the loss (not committed) | 1.55 | 1,880 | 360 | 2,930 | 43 to 63% |
+| **Hold replies to a rate that follows the loss, and discard requests while they wait** | 1.55 | 1,000 | 980 | 129 | 4 to 5% |
+| The same | 1.2 | 990 | 950 | 659 | 4 to 10% |
+| The same | 0.95 | 990 | 840 | 1,440 | 5 to 19% |
+
+**Wrong guess: that a lower mean rate would end the loss.** The bursts of step 4 sustain it by themselves, so the replies have to be spaced.
+
+The signal is the kernel's count of dropped packets, which no client can fake, and which needs no test for other causes. Rejected on paper:
+
+| Signal | Why not |
+|---|---|
+| Retries whose first copy arrived | While commits are slow, a client has used its attempts before a reply is lost |
+| Slow commits | A slow disk would lose requests that it could have served |
+| The host's TCP retransmissions | They include viewers' exchanges over HTTPS, and do not say which end is at fault |
+
+A policer outside the machine stays invisible to it, if it drops only replies. `admission_limit` covers that.
+
+## Followers that discarded their redirects
+A thread that leads nothing discards viewers' datagrams while a leader's thread gets under 85% of the time that it is busy. That was meant for [one core](overload.md). On 8 vCPUs, a hypervisor's steal had the same signature while five were idle.
+After each move of a shard, its old tracker then dropped 10,000 to 37,000 datagrams a second that should have told clients of the new leader. The rule now applies only with fewer processors than serving threads.
