@@ -44,16 +44,23 @@ final class IspMatrix {
             || topology.getIspName(firstGroup).equals(topology.getIspName(secondGroup)));
   }
 
-  /** Adds the bytes per second to {@code rates}, by the source's ISP and then the viewer's. */
-  synchronized void addRatesTo(Map<String, Map<String, Double>> rates, double seconds) {
+  /**
+   * Moves the bytes to {@code rates}, per second, by the source's ISP and then the viewer's.
+   * Returns whether there were any.
+   */
+  synchronized boolean moveRatesTo(Map<String, Map<String, Double>> rates, double seconds) {
+    boolean hasBytes = false;
     for (int cell = 0; cell < byteCounts.length(); cell++) {
       long byteCount = byteCounts.get(cell);
       if (byteCount > 0) {
+        hasBytes = true;
+        byteCounts.addAndGet(cell, -byteCount);
         rates
             .computeIfAbsent(getIspName(cell / SIZE), _ -> new HashMap<>())
             .merge(getIspName(cell % SIZE), byteCount / seconds, Double::sum);
       }
     }
+    return hasBytes;
   }
 
   private String getIspName(int index) {

@@ -16,7 +16,7 @@ public final class TrafficRecorder implements ShardObserver {
   final LongAdder crossIspBytes = new LongAdder();
   final LongAdder pieceCount = new LongAdder();
   final LongAdder latePieceCount = new LongAdder();
-  private volatile Map<Topology, IspMatrix> matrices = new ConcurrentHashMap<>();
+  private final Map<Topology, IspMatrix> matrices = new ConcurrentHashMap<>();
 
   @Override
   public void onDelivery(
@@ -32,16 +32,18 @@ public final class TrafficRecorder implements ShardObserver {
   @Override
   public void onUsage(Usage usage) {
     pieceCount.add(usage.pieceCount());
-    latePieceCount.add(usage.latePieceCount());
-    directBytes.add(usage.directKibibytes() * 1_024L);
+    // Both are rare, and adding 0 would still be an atomic write.
+    if (usage.latePieceCount() > 0 || usage.directKibibytes() > 0) {
+      latePieceCount.add(usage.latePieceCount());
+      directBytes.add(usage.directKibibytes() * 1_024L);
+    }
   }
 
   /** Returns the bytes between ISPs since the previous call, divided by {@code seconds}. */
   Map<String, Map<String, Double>> takeIspRates(double seconds) {
-    Map<Topology, IspMatrix> window = matrices;
-    matrices = new ConcurrentHashMap<>();
     Map<String, Map<String, Double>> rates = new HashMap<>();
-    window.values().forEach(matrix -> matrix.addRatesTo(rates, seconds));
+    // A matrix in use is kept, since a new one would look up every group again.
+    matrices.values().removeIf(matrix -> !matrix.moveRatesTo(rates, seconds));
     return rates;
   }
 }
