@@ -84,6 +84,17 @@ public final class CostMatrix implements CostFunction {
         : getCost(sourceGroup, destinationGroup);
   }
 
+  /** Only a loop this short lets many cache misses overlap. A source may be beyond the matrix. */
+  int touchCosts(int[] sourceGroups, int count, int destinationGroup) {
+    float[] block = getBlock(destinationGroup);
+    int offset = getOffset(0, destinationGroup);
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += Float.floatToRawIntBits(block[offset + Math.min(sourceGroups[i], size - 1)]);
+    }
+    return sum;
+  }
+
   /** Returns the shared array that holds a column; the caller must not modify it. */
   float[] getBlock(int destinationGroup) {
     return blocks[destinationGroup / COLUMNS_PER_BLOCK];

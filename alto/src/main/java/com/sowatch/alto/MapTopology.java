@@ -126,6 +126,11 @@ public final class MapTopology implements Topology {
   }
 
   @Override
+  public int touchCosts(int[] sourceGroups, int count, int viewerGroup) {
+    return viewerGroup == unmappedGroup ? 0 : costs.touchCosts(sourceGroups, count, viewerGroup);
+  }
+
+  @Override
   public CostScale getCostScale() {
     return costScale;
   }

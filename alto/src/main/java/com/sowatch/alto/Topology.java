@@ -27,6 +27,14 @@ public interface Topology {
    */
   float getCost(int sourceGroup, int viewerGroup);
 
+  /**
+   * Brings the costs from the first {@code count} of {@code sourceGroups} into the CPU's caches.
+   * The caller stores the meaningless result, so that the compiler keeps the reads.
+   */
+  default int touchCosts(int[] sourceGroups, int count, int viewerGroup) {
+    return 0;
+  }
+
   /** Returns the conversion that makes prices independent of the unit of the map. */
   CostScale getCostScale();
 

@@ -35,6 +35,9 @@ public final class HolderIndex {
     /** Returns whether the search has an acceptable candidate so far. */
     boolean visitRange(int holder, float score);
 
+    /** Announces the first {@code count} of {@code groups}, before their ranges are scored. */
+    default void prefetchGroups(int[] groups, int count) {}
+
     /** Returns a score of at least 0 for a range of a holder in {@code group}. */
     default float scoreRange(int group, int endPiece) {
       return 0;
@@ -84,6 +87,7 @@ public final class HolderIndex {
 
   // The search in progress.
   private long[] candidates = new long[MAX_LEAF_SIZE];
+  private int[] groups = new int[MAX_LEAF_SIZE];
   private int scannedCount;
   private boolean hasCandidate;
 
@@ -277,14 +281,33 @@ public final class HolderIndex {
     if (nodes.get(leaf, VERSION) != locator.getLocationsVersion()) {
       relocateEntries(leaf);
     }
+    int count = collectCoveringSlots(leaf, firstPiece, endPiece);
+    visitor.prefetchGroups(groups, count);
+    int size = getSize(leaf);
+    // Ties start at a slot that depends on the viewer, and not at the first to register.
+    int rotation = size == 0 ? 0 : (int) (key & Integer.MAX_VALUE) % size;
+    for (int i = 0; i < count; i++) {
+      int slot = (int) candidates[i];
+      float score = visitor.scoreRange(groups[i], LeafEntries.getEnd(nodes.get(leaf, SPANS, slot)));
+      candidates[i] =
+          (long) Float.floatToRawIntBits(score) << Integer.SIZE
+              | (slot < rotation ? slot + size : slot);
+    }
+    return count;
+  }
+
+  /**
+   * Stores them in {@link #candidates} and their groups in {@link #groups}, and returns their
+   * number. It also tightens the leaf's bounds.
+   */
+  private int collectCoveringSlots(int leaf, int firstPiece, int endPiece) {
     int size = getSize(leaf);
     if (size > candidates.length) {
       candidates = new long[size];
+      groups = new int[size];
     }
     long[] spans = nodes.getArray(leaf, SPANS);
     int offset = nodes.getOffset(leaf, SPANS);
-    // Ties start at a slot that depends on the viewer, and not at the first to register.
-    int rotation = size == 0 ? 0 : (int) (key & Integer.MAX_VALUE) % size;
     int minStart = Limits.MAX_PIECE_COUNT;
     int maxEnd = 0;
     int count = 0;
@@ -294,12 +317,10 @@ public final class HolderIndex {
       int end = LeafEntries.getEnd(span);
       minStart = Math.min(minStart, start);
       maxEnd = Math.max(maxEnd, end);
-      if (start <= firstPiece && end >= endPiece) {
-        float score = visitor.scoreRange(LeafEntries.getGroup(span), end);
-        candidates[count++] =
-            (long) Float.floatToRawIntBits(score) << Integer.SIZE
-                | (slot < rotation ? slot + size : slot);
-      }
+      candidates[count] = slot;
+      groups[count] = LeafEntries.getGroup(span);
+      // 1 if neither difference is negative. A branch here would often be mispredicted.
+      count += ~((firstPiece - start) | (end - endPiece)) >>> (Integer.SIZE - 1);
     }
     nodes.set(leaf, MIN_START, minStart);
     nodes.set(leaf, MAX_END, maxEnd);

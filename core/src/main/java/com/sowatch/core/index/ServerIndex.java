@@ -61,16 +61,13 @@ public final class ServerIndex {
       Arrays.setAll(groups, index -> sites[index].group);
     }
 
-    public int getCount() {
-      return groups.length;
-    }
-
     public Site getSite(int index) {
       return sites[index];
     }
 
-    public int getGroup(int index) {
-      return groups[index];
+    /** Returns the group of each site. The caller must not modify the array. */
+    public int[] getGroups() {
+      return groups;
     }
 
     public Stream<Site> streamSites() {

@@ -34,8 +34,10 @@ final class ServerSearch {
     int best = NONE;
     float lowestScore = scoreLimit;
     ServerIndex.TitleSites sites = servers.findSites(ranker.getSwarm());
-    for (int i = 0; i < sites.getCount(); i++) {
-      if (ranker.scoreServerGroup(sites.getGroup(i)) >= lowestScore) {
+    int[] groups = sites.getGroups();
+    ranker.prefetchCosts(groups, groups.length);
+    for (int i = 0; i < groups.length; i++) {
+      if (ranker.scoreServerGroup(groups[i]) >= lowestScore) {
         continue;
       }
       ServerIndex.Site site = sites.getSite(i);
