@@ -9,3 +9,5 @@ On one machine of 32 cores, the generator of 2M viewers lags, so [no run has bee
 4. Do 30 trackers carry 10M viewers at 80% of the viewers a core of 2M?
 
 The smallest cluster for the first three is the six trackers and 16 generators of 6 vCPUs, 144 in all.
+
+After the first runs: does the [send throttle](send-throttle.md) end the collapse on real machines? Generators were lost to steal, so there are now 24 of 8 vCPUs.
