@@ -68,7 +68,8 @@ class ShardReachabilityTest {
 
     assertThat(assignment.sourceId()).isEqualTo(expectedKind == null ? server.peerId : peer.peerId);
     assertThat(assignment.pathKind()).isEqualTo(expectedKind == null ? PathKind.TCP : expectedKind);
-    assertThat(fixture.notices).hasSize(expectedKind == PathKind.RENDEZVOUS ? 1 : 0);
+    assertThat(fixture.notices)
+        .hasSize(expectedKind == PathKind.RENDEZVOUS && !sourceClass.isBrowser() ? 1 : 0);
   }
 
   @Test

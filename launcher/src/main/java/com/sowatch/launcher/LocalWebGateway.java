@@ -63,6 +63,7 @@ public record LocalWebGateway(URI url, URI healthUrl, ChildProcess process) {
             List.of(ports.getAddress(2).port(), ports.getAddress(3).port()),
             null,
             20_000,
+            600,
             MAX_CONNECTION_COUNT,
             MAX_CONNECTION_COUNT,
             List.of(),

@@ -17,6 +17,7 @@ import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SecretFiles;
+import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.protocol.wire.ClientCodec;
 import com.sowatch.source.net.TcpChannels;
 import com.sowatch.source.runtime.IoThreads;
@@ -39,6 +40,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,10 +72,13 @@ public final class WebGatewayBenchmark {
     /** The heap is resident from the start, so the resident set grows only outside it. */
     double measureKilobytes() throws IOException {
       String command = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-      Process histogram = new ProcessBuilder(command, "" + process.pid(), "GC.class_histogram").start();
+      Process histogram =
+          new ProcessBuilder(command, "" + process.pid(), "GC.class_histogram").start();
       String heap = new String(histogram.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
       String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
-      return (findNumber("Total +\\d+ +(\\d+)", heap) + 1_024 * findNumber("VmRSS:\\s+(\\d+)", status)) / 1e3;
+      return (findNumber("Total +\\d+ +(\\d+)", heap)
+              + 1_024 * findNumber("VmRSS:\\s+(\\d+)", status))
+          / 1e3;
     }
 
     @Override
@@ -99,22 +105,37 @@ public final class WebGatewayBenchmark {
     long sequence;
 
     Page(long peerId) {
-      credential = cluster.getKeyRing().issueCredential(Role.VIEWER, peerId, Instant.now().plusSeconds(3_600), null);
+      credential =
+          cluster
+              .getKeyRing()
+              .issueCredential(Role.VIEWER, peerId, Instant.now().plusSeconds(3_600), null);
     }
 
     void connect() {
-      var config = WebSocketClientProtocolConfig.newBuilder().webSocketUri("wss://127.0.0.1/v1/datagrams");
+      var config =
+          WebSocketClientProtocolConfig.newBuilder().webSocketUri("wss://127.0.0.1/v1/datagrams");
       var initializer =
           new ChannelInitializer<Channel>() {
             @Override
             protected void initChannel(Channel channel) {
-              channel.pipeline().addLast(
-                  tls.newHandler(channel.alloc()), new HttpClientCodec(), new HttpObjectAggregator(0),
-                  new WebSocketClientProtocolHandler(config.build()), new FrameHandler(Page.this));
+              channel
+                  .pipeline()
+                  .addLast(
+                      tls.newHandler(channel.alloc()),
+                      new HttpClientCodec(),
+                      new HttpObjectAggregator(0),
+                      new WebSocketClientProtocolHandler(config.build()),
+                      new FrameHandler(Page.this));
             }
           };
-      new Bootstrap().group(loop).channel(TcpChannels.getSocketClass(loop)).handler(initializer)
-          .connect(gatewayAddress.toSocketAddress()).channel().closeFuture().addListener(_ -> onClosed());
+      new Bootstrap()
+          .group(loop)
+          .channel(TcpChannels.getSocketClass(loop))
+          .handler(initializer)
+          .connect(gatewayAddress.toSocketAddress())
+          .channel()
+          .closeFuture()
+          .addListener(_ -> onClosed());
     }
 
     void onClosed() {
@@ -122,7 +143,8 @@ public final class WebGatewayBenchmark {
       answeredCount.addAndGet(isAnswered ? -1 : 0);
       isAnswered = false;
       if (!loop.isShuttingDown()) {
-        loop.schedule(this::connect, ThreadLocalRandom.current().nextInt(RECONNECT_SPREAD_MS), MILLISECONDS);
+        loop.schedule(
+            this::connect, ThreadLocalRandom.current().nextInt(RECONNECT_SPREAD_MS), MILLISECONDS);
       }
     }
 
@@ -131,9 +153,25 @@ public final class WebGatewayBenchmark {
         return;
       }
       var connectivity = new Connectivity(Reachability.WEBRTC, 0, false, null, null);
-      var exchange = new Exchange(0, 1, ++sequence, Purpose.HEARTBEAT, Stamp.NONE, 1, null, null, Usage.NONE, 0, false, connectivity);
+      var exchange =
+          new Exchange(
+              0,
+              1,
+              ++sequence,
+              Purpose.HEARTBEAT,
+              Stamp.NONE,
+              1,
+              null,
+              null,
+              Usage.NONE,
+              0,
+              false,
+              connectivity);
       ByteBuf message = openChannel.alloc().buffer();
-      message.writeLong(tracker.addressHigh()).writeLong(tracker.addressLow()).writeShort(tracker.port());
+      message
+          .writeLong(tracker.addressHigh())
+          .writeLong(tracker.addressLow())
+          .writeShort(tracker.port());
       message.writeBytes(codec.sealExchange(credential, null, exchange, DATAGRAM_BYTES));
       openChannel.writeAndFlush(new BinaryWebSocketFrame(message));
     }
@@ -168,14 +206,19 @@ public final class WebGatewayBenchmark {
     this.cluster = cluster;
     this.loop = loop;
     tracker = cluster.getAdminClient().getDirectory().shardReplicas().getFirst().getFirst();
-    tls = SslContextBuilder.forClient().trustManager(InsecureTrustManagerFactory.INSTANCE).endpointIdentificationAlgorithm(null).build();
+    tls =
+        SslContextBuilder.forClient()
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .build();
   }
 
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createTempDirectory("sowatch-");
     try (var cluster = LocalCluster.start(new LocalCluster.Settings(directory, 1, 1));
         var threads = new IoThreads(1, 1)) {
-      new WebGatewayBenchmark(cluster, threads.getEventLoops().next()).runBenchmark(Integer.parseInt(arguments[0]));
+      new WebGatewayBenchmark(cluster, threads.getEventLoops().next())
+          .runBenchmark(Integer.parseInt(arguments[0]));
     } finally {
       Directories.deleteTree(directory);
     }
@@ -183,25 +226,32 @@ public final class WebGatewayBenchmark {
 
   private void runBenchmark(int connectionCount) throws Exception {
     Path directory = cluster.getDirectory();
-    new TlsFiles(directory.resolve("web.pem"), directory.resolve("web.key")).generateSelfSigned(List.of("127.0.0.1"), Duration.ofDays(1));
-    Credential credential = cluster.getKeyRing().issueCredential(Role.GATEWAY, 0, Instant.now().plusSeconds(3_600), null);
+    new TlsFiles(directory.resolve("web.pem"), directory.resolve("web.key"))
+        .generateSelfSigned(List.of("127.0.0.1"), Duration.ofDays(1));
+    Credential credential =
+        cluster
+            .getKeyRing()
+            .issueCredential(Role.GATEWAY, 0, Instant.now().plusSeconds(3_600), null);
     SecretFiles.writeSecret(directory.resolve("web.credential"), credential.toText());
-    try (Gateway first = startGateway(); Gateway second = startGateway()) {
+    try (Gateway first = startGateway();
+        Gateway second = startGateway()) {
       gatewayAddress = first.address;
       addPages(connectionCount / 3);
       double startKilobytes = first.measureKilobytes();
       double startCpuMs = first.readCpuMs();
       int addedCount = connectionCount - pages.size();
       addPages(connectionCount);
-      System.out.printf("cpu_ms_per_handshake %.2f%n", (first.readCpuMs() - startCpuMs) / addedCount);
+      System.out.printf(
+          "cpu_ms_per_handshake %.2f%n", (first.readCpuMs() - startCpuMs) / addedCount);
       Thread.sleep(2 * EXCHANGE_INTERVAL_MS);
       for (int i = 0; i < 3; i++) {
         measureCpu(first);
       }
-      System.out.printf("kilobytes_per_connection %.1f%n", (first.measureKilobytes() - startKilobytes) / addedCount);
+      System.out.printf(
+          "kilobytes_per_connection %.1f%n",
+          (first.measureKilobytes() - startKilobytes) / addedCount);
       gatewayAddress = second.address;
-      first.close();
-      measureReturn();
+      measureReturn(first, second);
     }
   }
 
@@ -223,15 +273,31 @@ public final class WebGatewayBenchmark {
     replyCount.set(0);
     Thread.sleep(2 * EXCHANGE_INTERVAL_MS);
     double exchangeMs = (gateway.readCpuMs() - startCpuMs) / replyCount.get();
-    System.out.printf("replies %d cpu_us_per_exchange %.0f viewers_per_core %.0f%n", replyCount.get(), 1e3 * exchangeMs, EXCHANGE_INTERVAL_MS / exchangeMs);
+    System.out.printf(
+        "replies %d cpu_us_per_exchange %.0f viewers_per_core %.0f%n",
+        replyCount.get(), 1e3 * exchangeMs, EXCHANGE_INTERVAL_MS / exchangeMs);
   }
 
-  private void measureReturn() throws InterruptedException {
-    long startMs = MonotonicClock.readMs();
-    do {
-      Thread.sleep(2_000);
-      System.out.printf("ms_after_kill %d answered %d%n", MonotonicClock.readMs() - startMs, answeredCount.get());
-    } while (answeredCount.get() < pages.size() && MonotonicClock.readMs() - startMs < 60_000);
+  /** Also times the echoes of a page that is already on the surviving gateway. */
+  private void measureReturn(Gateway killed, Gateway survivor) throws Exception {
+    var context = ClientTls.createContext(cluster.getDirectory().resolve("web.pem"));
+    URI url = URI.create("wss://" + survivor.address + "/v1/datagrams");
+    try (var client = HttpClient.newBuilder().sslContext(context).build();
+        var socket = new GatewaySocket(client, url, "192.0.2.1")) {
+      killed.close();
+      long startMs = MonotonicClock.readMs();
+      long maxEchoMs = 0;
+      long elapsedMs;
+      do {
+        long sentMs = MonotonicClock.readMs();
+        socket.sendMessage(new byte[0]);
+        socket.messages.take();
+        maxEchoMs = Math.max(maxEchoMs, MonotonicClock.readMs() - sentMs);
+        Thread.sleep(200);
+        elapsedMs = MonotonicClock.readMs() - startMs;
+      } while (elapsedMs < RECONNECT_SPREAD_MS || answeredCount.get() < pages.size());
+      System.out.printf("ms_until_all_answered %d max_echo_ms %d%n", elapsedMs, maxEchoMs);
+    }
   }
 
   private Gateway startGateway() throws IOException {
@@ -246,19 +312,33 @@ public final class WebGatewayBenchmark {
         credential_file: web.credential
         trackers: {urls: ['%s']}
         """
-            .formatted(ports.getAddress(0), ports.getAddress(1), cluster.getAdminSettings().urls().getFirst());
-    Path file = Files.writeString(Files.createTempFile(cluster.getDirectory(), "web", ".yaml"), config);
+            .formatted(
+                ports.getAddress(0),
+                ports.getAddress(1),
+                cluster.getAdminSettings().urls().getFirst());
+    Path file =
+        Files.writeString(Files.createTempFile(cluster.getDirectory(), "web", ".yaml"), config);
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "@bin/jvm/common.args", "-XX:ActiveProcessorCount=1", "-Xms256m", "-Xmx256m", "-XX:+AlwaysPreTouch",
-                "-cp", System.getProperty("java.class.path"), Main.class.getName(), "web-gateway", "--config", file.toString())
+                "@bin/jvm/common.args",
+                "-XX:ActiveProcessorCount=1",
+                "-Xms256m",
+                "-Xmx256m",
+                "-XX:+AlwaysPreTouch",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "web-gateway",
+                "--config",
+                file.toString())
             .inheritIO()
             .start();
     return new Gateway(process, ports.getAddress(0));
   }
 
   private static double findNumber(String pattern, String text) {
-    return Double.parseDouble(Pattern.compile(pattern).matcher(text).results().findFirst().orElseThrow().group(1));
+    return Double.parseDouble(
+        Pattern.compile(pattern).matcher(text).results().findFirst().orElseThrow().group(1));
   }
 }

@@ -385,6 +385,7 @@ class WebGatewayTest {
                 List.of(0, 0),
                 null,
                 100,
+                600,
                 MAX_CONNECTION_COUNT,
                 MAX_CONNECTION_COUNT - 1,
                 List.of("127.0.0.1"),

@@ -116,10 +116,14 @@ public final class PairRules {
         paths.findKeyFingerprint(source));
   }
 
-  /** An open peer behind a NAT may still filter by address, which one tracker cannot test. */
+  /**
+   * An open peer behind a NAT may still filter by address, which one tracker cannot test. A browser
+   * gets the viewer's signal instead.
+   */
   public boolean needsNotice(int viewer, int source) {
     PathKind kind = selectPathKind(viewer, source);
     return traversal != Traversal.OFF
+        && !paths.getReachability(source).isBrowser()
         && (kind == PathKind.RENDEZVOUS
             || (kind == PathKind.DIRECT && paths.hasLocalEndpoint(source)));
   }

@@ -69,6 +69,9 @@ final class ViewerDriver {
     clock.sleepUntil(startMs);
     probe.startRecording(network ->
         context.recording().addViewer(plan.peerId(), plan.profile().slotCount(), network));
+    if (context.topology().geography.getRouters().isBrowser(plan.peerId())) {
+      throw new IllegalArgumentException("browser_share is not 0; only sim mode has browsers");
+    }
     RouterKind routerKind = context.topology().geography.getRouters().getKind(plan.peerId());
     probe.recordEvent((recorder, _) -> recorder.setRouterKind(routerKind));
     probe.recordEvent((recorder, _) -> recorder.recordDownlinkRate(plan.profile().downlinkMbit()));

@@ -77,6 +77,11 @@ public final class ViewerRecorder extends ClientRecorder {
     trueReachability = KnownReachability.getExpectedClass(kind);
   }
 
+  /** Replaces the class of {@link #setRouterKind} for a browser. */
+  public void setBrowserClass(Reachability browserClass) {
+    trueReachability = browserClass;
+  }
+
   /** Adds verified pieces from {@code start} to {@code end}, exclusive, such as a warm cache. */
   public void addCachedPieces(int titleId, int start, int end) {
     cache.addRange(titleId, start, end);

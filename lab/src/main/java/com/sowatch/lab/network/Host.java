@@ -5,11 +5,13 @@ import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.diagnostics.Outcome;
 import com.sowatch.lab.network.SourceConditions.Condition;
 import com.sowatch.lab.network.SourceConditions.Fault;
+import com.sowatch.lab.workload.Routers;
 import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.Timing;
 import com.sowatch.source.TrackerTransport;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +55,9 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   Host(HostGroup group, long peerId, int port, int slotCount) {
     this.group = group;
     this.peerId = peerId;
-    routerKind = group.world.geography().getRouters().getKind(peerId);
+    Routers routers = group.world.geography().getRouters();
+    // No router filters a gateway's connection. BrowserLogic accounts for a browser's real one.
+    routerKind = routers.isBrowser(peerId) ? RouterKind.OPEN : routers.getKind(peerId);
     identity = connectAddress(group.world.geography().getEndpoint(peerId).withPort(port));
     httpsFallback =
         routerKind == RouterKind.UDP_BLOCKED ? new HttpsFallback(group, this::sendToTracker) : null;
@@ -266,6 +270,17 @@ abstract sealed class Host extends Alarm implements TrackerTransport
     if (httpsFallback == null && nowMs >= trackerPartitionEndMs) {
       group.recorder.getMeasurements().add(Metric.PROBES, nowMs, 1);
       group.runtime.sendProbe(translateIdentity(tracker), tracker, probe, nowMs);
+    }
+  }
+
+  final void transmitSignal(Endpoint tracker, Signal signal) {
+    long nowMs = group.getNowMs();
+    if (isResident) {
+      group.recorder.getMeasurements().add(Metric.RESIDENT_EXCHANGES, nowMs, 1);
+    }
+    if (nowMs >= trackerPartitionEndMs) {
+      group.recorder.getMeasurements().add(Metric.PROBES, nowMs, 1);
+      group.runtime.sendSignal(identity, tracker, signal, nowMs);
     }
   }
 

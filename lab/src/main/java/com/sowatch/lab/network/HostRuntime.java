@@ -4,6 +4,7 @@ import com.sowatch.admin.JoinRates;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Probe;
+import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.TrackerDirectory;
 
 /** Connects one {@link HostGroup} to trackers and to other groups. Called on the group's thread. */
@@ -26,6 +27,11 @@ public interface HostRuntime {
 
   /** Sends a probe, whose answers go to {@link HostGroup#deliverMessage}. By default it is lost. */
   default void sendProbe(HostIdentity sender, Endpoint tracker, Probe probe, long nowMs) {}
+
+  /** Sends a browser's signal, which is forwarded to {@link HostGroup#deliverMessage}. */
+  default void sendSignal(HostIdentity sender, Endpoint tracker, Signal signal, long nowMs) {
+    throw new IllegalArgumentException("browser_share is not 0; only sim mode has browsers");
+  }
 
   /** Returns the port that a host's mapping is to have in place of {@code modelledPort}. */
   default int chooseExternalPort(int modelledPort) {

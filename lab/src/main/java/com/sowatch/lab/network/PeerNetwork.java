@@ -86,7 +86,22 @@ final class PeerNetwork {
     var connection = new Connection(viewer, path, group.takeTransferId());
     path.setAttachment(connection);
     handshakesById.put(connection.id, connection);
-    sendHandshake(connection, HANDSHAKE_TIMEOUT_MS);
+    if (viewer.logic instanceof BrowserLogic browser) {
+      browser.openPath(path);
+    } else {
+      sendHandshake(connection, HANDSHAKE_TIMEOUT_MS);
+    }
+  }
+
+  boolean isOpening(Path path) {
+    return handshakesById.containsKey(getConnection(path).id);
+  }
+
+  /** Carries the last round trip of a browser's handshakes. */
+  void finishHandshake(Path path) {
+    if (isOpening(path)) {
+      sendHandshake(getConnection(path), HANDSHAKE_TIMEOUT_MS);
+    }
   }
 
   /** A peer that accepts no connection does not serve through a relay either. */
@@ -101,6 +116,9 @@ final class PeerNetwork {
     if (path.getAttachment() instanceof Connection connection
         && handshakesById.remove(connection.id) != null) {
       countEvent(Metric.FAILED_PATHS);
+      if (connection.viewer.logic instanceof BrowserLogic browser) {
+        browser.closePath(path);
+      }
     }
   }
 

@@ -60,6 +60,8 @@ public record Network(
    * The shares of viewers behind each {@link RouterKind}.
    *
    * @param failedPairShare the pairs of peers between which no packet passes
+   * @param browserShare the viewers that are browsers, whatever their routers. Only sim mode has
+   *     them
    */
   public record Reachability(
       @Default("0") @Range(max = 1) double open,
@@ -67,7 +69,8 @@ public record Network(
       @Default("0") @Range(max = 1) double acceptingInput,
       @Default("0") @Range(max = 1) double dependentMapping,
       @Default("0") @Range(max = 1) double udpBlocked,
-      @Default("0") @Range(max = 1) double failedPairShare) {
+      @Default("0") @Range(max = 1) double failedPairShare,
+      @Default("0") @Range(max = 1) double browserShare) {
     public Reachability {
       Shares.checkSum(
           DoubleStream.of(open, independentMapping, acceptingInput, dependentMapping, udpBlocked));

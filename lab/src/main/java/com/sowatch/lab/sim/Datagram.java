@@ -6,6 +6,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.TrackerMessage;
 
 /** The messages between hosts and simulated trackers, as objects. */
@@ -19,6 +20,9 @@ sealed interface Datagram {
   /** A probe on its way to {@code tracker}, which may be an alternate port. */
   record InboundProbe(HostIdentity sender, Endpoint tracker, Probe probe, long arrivalMs)
       implements Datagram {}
+
+  /** A browser's signal on its way to a tracker. */
+  record InboundSignal(long senderId, Signal signal, long arrivalMs) implements Datagram {}
 
   /** A notice or a reflection on its way to a host's router. */
   record OutboundMessage(

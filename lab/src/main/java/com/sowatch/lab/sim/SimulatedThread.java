@@ -124,6 +124,13 @@ final class SimulatedThread implements Scheduler, ClientTransport<SimulatedThrea
     node.sendMessage(recipient, notice, TrackerNode.getEndpoint(node.index), getRunTimeMs());
   }
 
+  void forwardSignal(Datagram.InboundSignal datagram) {
+    execute(() -> {
+      chargeCpu(REFUSAL_COST);
+      runtime.forwardSignal(datagram.senderId(), datagram.signal());
+    });
+  }
+
   /** Accounts for a probe that {@code answerCount} reflections answer. */
   void chargeProbe(int answerCount) {
     chargeCpu(REFUSAL_COST + (answerCount - 1) * MESSAGE_COST);

@@ -7,6 +7,7 @@ import com.sowatch.lab.network.ViewerLogic;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Probe;
+import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.Map;
 
@@ -41,6 +42,9 @@ interface TrackerService {
   /** Takes a probe on its host group's thread. */
   default void sendProbe(
       int groupIndex, HostIdentity sender, Endpoint tracker, Probe probe, long nowMs) {}
+
+  default void sendSignal(
+      int groupIndex, HostIdentity sender, Endpoint tracker, Signal signal, long nowMs) {}
 
   /** Returns this side's part of the diagnostics. */
   default Map<String, Object> describeLoad() {

@@ -3,6 +3,7 @@ package com.sowatch.lab.workload;
 import com.sowatch.lab.scenario.Network;
 import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Hashing;
+import com.sowatch.protocol.Reachability;
 
 /** The true reachability of hosts: a function of their ids, so that it needs no memory. */
 public final class Routers {
@@ -11,11 +12,13 @@ public final class Routers {
   private final Network.Reachability settings;
   private final long kindSeed;
   private final long pairSeed;
+  private final long browserSeed;
 
   Routers(Network.Reachability settings, Seeds seeds) {
     this.settings = settings;
     kindSeed = seeds.createRandom("routers", 0).nextLong();
     pairSeed = seeds.createRandom("failed pairs", 0).nextLong();
+    browserSeed = seeds.createRandom("browsers", 0).nextLong();
   }
 
   /** Servers are open. */
@@ -31,6 +34,18 @@ public final class Routers {
       }
     }
     return RouterKind.OPEN;
+  }
+
+  public boolean isBrowser(long peerId) {
+    return !PeerIds.isServer(peerId) && toFraction(browserSeed + peerId) < settings.browserShare();
+  }
+
+  /** Returns the class that STUN shows a browser. */
+  public Reachability getBrowserClass(long peerId) {
+    RouterKind kind = getKind(peerId);
+    return kind == RouterKind.DEPENDENT_MAPPING || kind == RouterKind.UDP_BLOCKED
+        ? Reachability.SERVERS_ONLY
+        : Reachability.WEBRTC;
   }
 
   /** Returns whether no packet passes between two peers, whatever their routers. */

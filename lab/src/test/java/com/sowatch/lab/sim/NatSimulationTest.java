@@ -157,4 +157,16 @@ class NatSimulationTest {
         ScenarioLoader.loadScenario(Files.writeString(directory.resolve("test.yaml"), text));
     return Simulation.run(World.createWorld(scenario, 1), policy, 0.1, 1, _ -> {}).measurements();
   }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 1})
+  void browsersConnectBySignals(double browserShare) throws IOException {
+    Measurements measurements =
+        runScenario(Policy.SOWATCH, "independent_mapping: 1, browser_share: " + browserShare, "");
+
+    assertThat(computePeerShare(measurements)).isGreaterThan(0.6);
+    assertThat(measurements.getTotal(Metric.FAILED_PATHS))
+        .isLessThan(measurements.getTotal(Metric.PATHS) / 10);
+    assertPlaysWithoutFault(measurements);
+  }
 }

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class RoutersTest {
   private static final int VIEWER_COUNT = 100_000;
   private static final Network.Reachability MIX =
-      new Network.Reachability(0.10, 0.67, 0.05, 0.15, 0.03, 0.10);
+      new Network.Reachability(0.10, 0.67, 0.05, 0.15, 0.03, 0.10, 0);
 
   private final Routers routers = new Routers(MIX, new Seeds(1));
 

@@ -9,7 +9,7 @@ enum CloseCause {
   ADDRESS_FULL(1_013, 30_000),
   /** No tracker is known, or the trackers refuse the gateway's credential. */
   NOT_READY(1_013, 4_000),
-  /** The queue of datagrams to trackers is full. */
+  /** The queue of datagrams to trackers, or that of handshakes, is full. */
   OVERLOADED(1_013, 4_000),
   STOPPING(1_012, 500),
   RATE_LIMITED(1_008, 4_000),

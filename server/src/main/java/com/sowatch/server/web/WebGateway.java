@@ -61,6 +61,7 @@ public final class WebGateway implements AutoCloseable {
   private final ReloadingSecret<Credential> credential;
   private final Admission admission;
   private final Map<EventExecutor, DatagramRelay> relaysByLoop = new HashMap<>();
+  private final Map<EventExecutor, HandshakePacer> pacersByLoop = new HashMap<>();
   private final @Nullable SslContext tlsContext;
   private final TcpListener listener;
   private final HttpService health;
@@ -82,6 +83,7 @@ public final class WebGateway implements AutoCloseable {
     for (EventExecutor loop : threads.getEventLoops()) {
       var relay =
           new DatagramRelay((EventLoop) loop, admission, trackers, credential.readValue(), metrics);
+      pacersByLoop.put(loop, new HandshakePacer(config.handshakeRate()));
       relaysByLoop.put(loop, resources.push(relay));
     }
     var _ =
@@ -97,7 +99,7 @@ public final class WebGateway implements AutoCloseable {
                 config.healthAddress().toSocketAddress(), config.healthTls(), _ -> null));
     addHealthRoutes(discovery);
     health.start();
-    listener.startAccepting(this::initializeChannel);
+    listener.startAccepting(this::scheduleHandshake);
     LOGGER.info("Relaying browsers' datagrams at {}", getUri());
   }
 
@@ -160,7 +162,25 @@ public final class WebGateway implements AutoCloseable {
     return ports;
   }
 
-  private void initializeChannel(Channel channel) {
+  /** A close frame would need the handshake, so a refused connection is only closed. */
+  private void scheduleHandshake(Channel channel) {
+    long delayNs =
+        Objects.requireNonNull(pacersByLoop.get(channel.eventLoop()))
+            .reserveStart(System.nanoTime());
+    if (delayNs == HandshakePacer.REFUSED) {
+      metrics.closes.incrementCount(CloseCause.OVERLOADED);
+      var _ = channel.close();
+      return;
+    }
+    channel.config().setAutoRead(false);
+    var _ =
+        channel.eventLoop().schedule(() -> startHandshake(channel), delayNs, TimeUnit.NANOSECONDS);
+  }
+
+  private void startHandshake(Channel channel) {
+    if (!channel.isActive()) {
+      return;
+    }
     channel.config().setWriteBufferWaterMark(WRITE_LIMITS);
     channel.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
     if (tlsContext != null) {
@@ -173,6 +193,7 @@ public final class WebGateway implements AutoCloseable {
             new HttpServerCodec(),
             new HttpObjectAggregator(0),
             new HandshakeHandler(channel, admission, relay));
+    channel.config().setAutoRead(true);
   }
 
   private void addHealthRoutes(TrackerDiscovery discovery) throws IOException {

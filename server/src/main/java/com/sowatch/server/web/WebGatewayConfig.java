@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param stunHost the name under which browsers reach {@code stunPorts}; by default, the host of
  *     their WebSocket URL
  * @param stunRate the most STUN responses a second
+ * @param handshakeRate the most new connections a second, for each processor
  * @param maxConnectionCount the limit on open files must be a tenth higher
  * @param maxAddressConnectionCount for one IPv4 address or IPv6 /56
  * @param trustedProxies the addresses or prefixes whose {@code forwardedHeader} names the browser
@@ -37,6 +38,7 @@ public record WebGatewayConfig(
     @Default("[3478, 3479]") List<Integer> stunPorts,
     @Nullable String stunHost,
     @Default("20000") int stunRate,
+    @Default("600") int handshakeRate,
     @Default("50000") int maxConnectionCount,
     @Default("1000") int maxAddressConnectionCount,
     @Default("[]") List<String> trustedProxies,
@@ -50,6 +52,7 @@ public record WebGatewayConfig(
     Arguments.checkRange("the size of stunPorts", stunPorts.size(), 1, 2);
     stunPorts.forEach(port -> Arguments.checkRange("stunPorts", port, 0, 65_535));
     Arguments.checkRange("stunRate", stunRate, 1, 1_000_000);
+    Arguments.checkRange("handshakeRate", handshakeRate, 1, 1_000_000);
     Arguments.checkRange("maxConnectionCount", maxConnectionCount, 1, 10_000_000);
     Arguments.checkRange("maxAddressConnectionCount", maxAddressConnectionCount, 1, 10_000_000);
     Arguments.checkRange("drainSeconds", drainSeconds, 0, 3_600);

@@ -1,0 +1,7 @@
+# Half of the browsers reach no tracker for as long as a surviving gateway's handshakes take.
+extends: homes-browsers.yaml
+name: web-gateway-failure
+network:
+  reachability: {browser_share: 1}
+timeline:
+  - {at: 60s, event: partition_viewers, select: {share: 0.5}, duration: 30s, from: [trackers]}
