@@ -85,6 +85,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Transport, encoding and authentication](transport.md)
 - [Replying from the address that was asked](wildcard-replies.md)
 - [A login, subjects in peer ids, and revocations](login.md)
+- [The web gateway, signals and browsers' classes](web-gateway.md)
 - [A grant for each title](title-grants.md)
 - [Binding passes and tickets to content](pass-binding.md)
 - [Withdrawal, restore, and a catalogue of 40,000 titles](title-lifecycle.md)

@@ -1,4 +1,5 @@
 # Half of the browsers reach no tracker for as long as a surviving gateway's handshakes take.
+# Their retries count as sent, and the run misses the gate's send rate. See journal/web-gateway.md.
 extends: homes-browsers.yaml
 name: web-gateway-failure
 network:
