@@ -41,6 +41,7 @@ public final class UploadGate {
   private final List<Slot> slots = new ArrayList<>(2);
   private long incarnation;
   private int slotCount;
+  private long remainingQuotaBytes = Long.MAX_VALUE;
 
   // The direct requests that were refused in the current second.
   private int refusalSecond;
@@ -62,6 +63,9 @@ public final class UploadGate {
         || ticket.titleId() != titleId
         || nowMs >= endMs) {
       return Verdict.INVALID_TICKET;
+    }
+    if (isQuotaExhausted()) {
+      return Verdict.BUSY;
     }
     abortNewest(slot -> !slot.isDirect() && slot.leaseId() == ticket.leaseId());
     if (slots.size() >= slotCount && !abortNewest(slot -> nowMs >= slot.expiryMs())) {
@@ -117,6 +121,22 @@ public final class UploadGate {
         abortNewest(ignored -> true);
       }
     }
+  }
+
+  /** Admits ticketed uploads until those that end from now on have sent {@code byteCount}. */
+  public void setQuotaBytes(long byteCount) {
+    Arguments.checkRange("upload quota in bytes", byteCount, 0, Long.MAX_VALUE);
+    remainingQuotaBytes = byteCount;
+  }
+
+  /** Call at the end of each upload. */
+  public void chargeQuota(long sentBytes) {
+    remainingQuotaBytes -= sentBytes;
+  }
+
+  /** While this is true, the source must offer no slots. */
+  public boolean isQuotaExhausted() {
+    return remainingQuotaBytes <= 0;
   }
 
   public boolean isFull() {

@@ -150,6 +150,11 @@ final class Uploader {
     updateOffer();
   }
 
+  void setQuotaBytes(long byteCount) {
+    admission.setQuotaBytes(byteCount);
+    updateOffer();
+  }
+
   /** A download would delay the reply in the downlink's queue, so it spoils the sample. */
   void onExchangeSent(Endpoint tracker, Exchange exchange, boolean isDownlinkIdle) {
     // The reply to a repeated exchange could be for either copy.
@@ -213,7 +218,13 @@ final class Uploader {
   /** Call before each poll of the agent too, since the {@link OfferLog} may have fallen behind. */
   void updateOffer() {
     int slotCount =
-        isServing && isEnabled && !isYielding && offerLog.isOfferAllowed() ? maxSlotCount : 0;
+        isServing
+                && isEnabled
+                && !isYielding
+                && !admission.isQuotaExhausted()
+                && offerLog.isOfferAllowed()
+            ? maxSlotCount
+            : 0;
     if (slotCount != offeredSlotCount) {
       offeredSlotCount = slotCount;
       offerListener.accept(slotCount);

@@ -1,5 +1,6 @@
 package com.sowatch.client;
 
+import com.sowatch.client.logic.SharingMode;
 import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.client.logic.ViewerSettings;
 import com.sowatch.client.storage.PieceCache;
@@ -140,6 +141,23 @@ public final class Viewer implements AutoCloseable {
    */
   public void setUploadsEnabled(boolean isEnabled) {
     session.setUploadsEnabled(isEnabled);
+  }
+
+  /**
+   * Chooses whether the viewer fetches from peers and uploads to them. Running uploads end at once,
+   * and a running download finishes its piece. Uploads also need {@link #setUploadsEnabled}.
+   */
+  public void setSharingMode(SharingMode mode) {
+    session.setSharingMode(mode);
+  }
+
+  /**
+   * Lets the viewer upload or relay {@code byteCount} bytes from now on, in place of any earlier
+   * quota. Each slot finishes the upload that it is running when the quota is reached.
+   */
+  public void setUploadQuotaBytes(long byteCount) {
+    Arguments.checkRange("uploadQuotaBytes", byteCount, 0, Long.MAX_VALUE);
+    session.setUploadQuotaBytes(byteCount);
   }
 
   /** It changes if the key of the viewer's credential is removed before a renewal. */

@@ -1,5 +1,6 @@
 package com.sowatch.client;
 
+import com.sowatch.client.logic.SharingMode;
 import com.sowatch.client.transfer.OriginConnections;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
@@ -31,6 +32,8 @@ public final class ViewerBuilder {
   boolean isStartFromServer = true;
   int slotCount = DEFAULT_SLOT_COUNT;
   long uplinkBitsPerSecond;
+  SharingMode sharingMode = SharingMode.FULL;
+  long uploadQuotaBytes = Long.MAX_VALUE;
   long cacheBytes = DEFAULT_CACHE_BYTES;
   long copyBytesPerHour;
   Duration readTimeout = Duration.ofSeconds(60);
@@ -59,6 +62,19 @@ public final class ViewerBuilder {
   public ViewerBuilder setUploadPort(int port) {
     Arguments.checkRange("uploadPort", port, 0, 65_535);
     uploadPort = port;
+    return this;
+  }
+
+  /** Sets the first value of {@link Viewer#setSharingMode}; by default, full. */
+  public ViewerBuilder setSharingMode(SharingMode mode) {
+    sharingMode = mode;
+    return this;
+  }
+
+  /** Sets the first value of {@link Viewer#setUploadQuotaBytes}; by default, no limit. */
+  public ViewerBuilder setUploadQuotaBytes(long byteCount) {
+    Arguments.checkRange("uploadQuotaBytes", byteCount, 0, Long.MAX_VALUE);
+    uploadQuotaBytes = byteCount;
     return this;
   }
 

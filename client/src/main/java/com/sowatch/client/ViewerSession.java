@@ -1,6 +1,7 @@
 package com.sowatch.client;
 
 import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.client.logic.SharingMode;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.client.logic.ViewerSettings;
@@ -88,6 +89,8 @@ final class ViewerSession
   private @Nullable Playback playing;
   private @Nullable Endpoint anyTracker;
   private int loadPercent;
+  private SharingMode sharingMode;
+  private boolean areUploadsEnabled = true;
   private long highestSentSequence;
 
   /** The peer id of the latest grant. Another id may be another cluster's. */
@@ -152,6 +155,9 @@ final class ViewerSession
             options.slotCount,
             options.interceptor,
             this::offerSlots);
+    sharingMode = options.sharingMode;
+    uploader.setQuotaBytes(options.uploadQuotaBytes);
+    uploader.setEnabled(sharingMode == SharingMode.FULL);
     this.network = network;
     copyGrants = new CopyGrants(options.selectAccount(), metadataProvider::loadManifest, eventLoop);
     transport =
@@ -185,6 +191,7 @@ final class ViewerSession
         agent =
             new ViewerAgent(settings, start, descriptor.trackers(), inventory, this, random, nowMs);
         agent.setLoadPercent(loadPercent);
+        agent.setSharingMode(sharingMode);
         agent.setKeyFingerprint(fingerprint);
         agent.enableRelayedPaths();
         agent.enableRelaying();
@@ -281,7 +288,15 @@ final class ViewerSession
   }
 
   void setUploadsEnabled(boolean isEnabled) {
-    driver.postEvent(ignored -> uploader.setEnabled(isEnabled));
+    driver.postEvent(ignored -> updateSharing(sharingMode, isEnabled));
+  }
+
+  void setSharingMode(SharingMode mode) {
+    driver.postEvent(ignored -> updateSharing(mode, areUploadsEnabled));
+  }
+
+  void setUploadQuotaBytes(long byteCount) {
+    driver.postEvent(ignored -> uploader.setQuotaBytes(byteCount));
   }
 
   void applyCredential(Credential credential, boolean isNewPeerId) {
@@ -544,6 +559,15 @@ final class ViewerSession
     if (credentials.getPeerId() != grantedPeerId) {
       int playingTitleId = playing == null ? -1 : playing.title.getTitle().id();
       inventory.evictTitles(titleId -> titleId != playingTitleId);
+    }
+  }
+
+  private void updateSharing(SharingMode mode, boolean isUploadEnabled) {
+    sharingMode = mode;
+    areUploadsEnabled = isUploadEnabled;
+    uploader.setEnabled(isUploadEnabled && mode == SharingMode.FULL);
+    if (agent != null) {
+      agent.setSharingMode(mode);
     }
   }
 

@@ -14,7 +14,7 @@ public enum Reachability {
   UDP_BLOCKED,
   /** A browser with one mapping for all destinations. It connects only to peers of this class. */
   WEBRTC,
-  /** A browser that can connect to no peer. */
+  /** A browser that can connect to no peer, or any viewer that has turned peers off. */
   SERVERS_ONLY;
 
   /** Returns false if a viewer of this class cannot reach {@code source} through its router. */

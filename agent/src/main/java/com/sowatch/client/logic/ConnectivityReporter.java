@@ -40,6 +40,7 @@ final class ConnectivityReporter implements TrackerTransport {
   private long nextLocalCheckMs;
   private boolean hasUdpTransfers = true;
   private boolean isTranslated;
+  private boolean isServersOnly;
   private boolean isReportDue;
 
   ConnectivityReporter(ViewerEnvironment environment, PathTable paths, long incarnation) {
@@ -62,7 +63,15 @@ final class ConnectivityReporter implements TrackerTransport {
     browserReachability = reachability;
   }
 
+  void setServersOnly(boolean isNowServersOnly) {
+    isReportDue |= isServersOnly != isNowServersOnly;
+    isServersOnly = isNowServersOnly;
+  }
+
   Reachability getReachability() {
+    if (isServersOnly) {
+      return Reachability.SERVERS_ONLY;
+    }
     if (browserReachability != null) {
       return browserReachability;
     }

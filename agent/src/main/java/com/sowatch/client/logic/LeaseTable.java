@@ -68,6 +68,7 @@ final class LeaseTable implements SourceSelector {
   private long originEndMs = Long.MIN_VALUE;
 
   private boolean hasOnlyOrigins;
+  private boolean isServersOnly;
   private boolean isOriginAdvised;
 
   LeaseTable(PathTable paths) {
@@ -207,6 +208,14 @@ final class LeaseTable implements SourceSelector {
     hasOnlyOrigins = newHasOnlyOrigins;
   }
 
+  void setServersOnly(boolean isNowServersOnly) {
+    isServersOnly = isNowServersOnly;
+    if (isServersOnly && leases.stream().anyMatch(lease -> !lease.isServer())) {
+      requestSources();
+      dropLeases(lease -> !lease.isServer());
+    }
+  }
+
   void setOriginEndMs(long endMs) {
     originEndMs = endMs;
   }
@@ -311,7 +320,8 @@ final class LeaseTable implements SourceSelector {
     isReplacementNeeded = false;
     List<LeasedSource> listed = new ArrayList<>(list.assignments().size());
     for (Assignment assignment : list.assignments()) {
-      if (failures.containsSourceOrRelay(shardId, assignment)) {
+      if (failures.containsSourceOrRelay(shardId, assignment)
+          || (isServersOnly && !assignment.isServer())) {
         isReplacementNeeded = true;
         continue;
       }

@@ -235,6 +235,15 @@ public final class ViewerAgent {
     requester.setSlotCount(slotCount, nowMs);
   }
 
+  /**
+   * With {@link SharingMode#OFF}, no further transfer uses a peer. The caller offers slots only
+   * with {@link SharingMode#FULL}.
+   */
+  public void setSharingMode(SharingMode mode) {
+    connectivity.setServersOnly(mode == SharingMode.OFF);
+    leaseTable.setServersOnly(mode == SharingMode.OFF);
+  }
+
   /** Reports the rate that an upload can expect, if that is above the promised one. */
   public void setSlotRate(long bitsPerSecond) {
     client.setSlotRate(bitsPerSecond);

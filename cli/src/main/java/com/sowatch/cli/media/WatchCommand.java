@@ -7,6 +7,7 @@ import com.sowatch.client.OpenTitle;
 import com.sowatch.client.Viewer;
 import com.sowatch.client.ViewerBuilder;
 import com.sowatch.client.ViewerStatistics;
+import com.sowatch.client.logic.SharingMode;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.tls.ClientTls;
@@ -93,6 +94,19 @@ public final class WatchCommand implements Callable<Integer> {
   int slotCount = ViewerBuilder.DEFAULT_SLOT_COUNT;
 
   @Option(
+      names = "--sharing",
+      paramLabel = "MODE",
+      description =
+          "full, download-only (from peers, without uploads) or off (no peers). Default: full.")
+  String sharing = "full";
+
+  @Option(
+      names = "--upload-quota-mb",
+      paramLabel = "N",
+      description = "Stop uploading after N MB in this run. Default: no limit.")
+  @Nullable Integer uploadQuotaMegabytes;
+
+  @Option(
       names = "--cache-mb",
       paramLabel = "N",
       description = "The size of the cache. Default: ${DEFAULT-VALUE}.")
@@ -105,6 +119,10 @@ public final class WatchCommand implements Callable<Integer> {
     Arguments.checkRange("--port", port, 0, 65_535);
     Arguments.checkRange("--slots", slotCount, 0, Limits.MAX_SLOT_COUNT);
     Arguments.checkRange("--cache-mb", cacheMegabytes, 1, Integer.MAX_VALUE);
+    SharingMode sharingMode = parseSharingMode();
+    if (uploadQuotaMegabytes != null) {
+      Arguments.checkRange("--upload-quota-mb", uploadQuotaMegabytes, 0, Integer.MAX_VALUE);
+    }
     var origins = new OriginPolicy(allowedOrigins);
     var preloader = new LibraryPreloader();
     HttpClient httpClient =
@@ -116,7 +134,11 @@ public final class WatchCommand implements Callable<Integer> {
         Viewer.createBuilder(account, stateDirectory)
             .setUploadPort(uploadPort)
             .setSlotCount(slotCount)
+            .setSharingMode(sharingMode)
             .setCacheBytes(cacheMegabytes * 1_000_000L);
+    if (uploadQuotaMegabytes != null) {
+      builder.setUploadQuotaBytes(uploadQuotaMegabytes * 1_000_000L);
+    }
     if (originTrustFile != null) {
       builder.setOriginSslContext(ClientTls.createContext(originTrustFile));
     }
@@ -143,6 +165,17 @@ public final class WatchCommand implements Callable<Integer> {
           return resources;
         }));
     return 0;
+  }
+
+  private SharingMode parseSharingMode() {
+    return switch (sharing) {
+      case "full" -> SharingMode.FULL;
+      case "download-only" -> SharingMode.DOWNLOAD_ONLY;
+      case "off" -> SharingMode.OFF;
+      default ->
+          throw new IllegalArgumentException(
+              "--sharing is \"" + sharing + "\"; expected full, download-only or off");
+    };
   }
 
   private void printStatistics(ViewerStatistics statistics) {

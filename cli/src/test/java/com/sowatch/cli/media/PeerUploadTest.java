@@ -7,6 +7,7 @@ import com.sowatch.client.HttpAccountClient;
 import com.sowatch.client.Viewer;
 import com.sowatch.client.ViewerBuilder;
 import com.sowatch.client.ViewerInterceptor;
+import com.sowatch.client.logic.SharingMode;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalDelivery;
@@ -76,6 +77,33 @@ class PeerUploadTest {
 
     source.setUploadsEnabled(true);
     await().atMost(TIMEOUT).pollInSameThread().until(() -> countPiecesOverQuic() > 0);
+  }
+
+  @Test
+  void uploadsStopAtTheQuotaAndInDownloadOnlyMode() throws Exception {
+    await().atMost(TIMEOUT).pollInSameThread().until(() -> countPiecesOverQuic() > 0);
+
+    source.setUploadQuotaBytes(1);
+    await().atMost(TIMEOUT).pollInSameThread().until(() -> countPiecesOverQuic() == 0);
+    assertThat(countPiecesOverQuic()).isZero();
+
+    source.setSharingMode(SharingMode.DOWNLOAD_ONLY);
+    source.setUploadQuotaBytes(Long.MAX_VALUE);
+    source.setUploadsEnabled(true);
+    assertThat(countPiecesOverQuic()).isZero();
+
+    source.setSharingMode(SharingMode.FULL);
+    await().atMost(TIMEOUT).pollInSameThread().until(() -> countPiecesOverQuic() > 0);
+  }
+
+  @Test
+  void viewerWithSharingOffFetchesNothingFromPeers() throws Exception {
+    await().atMost(TIMEOUT).pollInSameThread().until(() -> countPiecesOverQuic() > 0);
+
+    try (Viewer viewer = createBuilder().setSharingMode(SharingMode.OFF).start()) {
+      readTitle(viewer);
+      assertThat(viewer.getStatistics().peerBytes()).isZero();
+    }
   }
 
   @Test

@@ -98,6 +98,15 @@ public final class UploadAdmission {
     gate.setSlotCount(slotCount);
   }
 
+  /** See {@link UploadGate#setQuotaBytes}. */
+  public synchronized void setQuotaBytes(long quotaBytes) {
+    gate.setQuotaBytes(quotaBytes);
+  }
+
+  public synchronized boolean isQuotaExhausted() {
+    return gate.isQuotaExhausted();
+  }
+
   public synchronized int getLoadPercent() {
     return gate.getLoadPercent(MonotonicClock.readMs());
   }
@@ -242,6 +251,7 @@ public final class UploadAdmission {
   public synchronized void endUpload(UploadGate.Upload upload, long sentBytes, boolean isComplete) {
     releaseSlot(upload);
     byteCount += sentBytes;
+    gate.chargeQuota(sentBytes);
     long nowMs = MonotonicClock.readMs();
     busyMs += nowMs - busySinceMs;
     busySinceMs = nowMs;
