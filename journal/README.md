@@ -45,6 +45,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A stable failover](failover.md)
 - [Why three trackers missed every failover target](failover-headroom.md)
 - [One thread for each port](serving-thread.md)
+- [Where a serving thread's time goes](serving-time.md)
 - [Which tracker answered, and slow commits](leader-attribution.md)
 - [One capacity rule for moves and successors](capacity-rule.md)
 - [Warm starts](warm-start.md)
