@@ -67,6 +67,18 @@ final class SlotAllocator {
       return countFreeCells(budget) >= MIN_USEFUL_CELL_COUNT;
     }
 
+    /** Returns whether the shard has a viewer in the peer's ISP that lacks a near source. */
+    boolean hasSameIspDemand() {
+      return demandWeight >= Acknowledgement.SAME_ISP_WEIGHT;
+    }
+
+    /** Returns whether such a viewer would gain from more slot time than the shard has. */
+    boolean needsSlotTime() {
+      return isResponsive
+          && hasSameIspDemand()
+          && countFreeCells(budget) < LeaseWindow.CELLS_PER_FRAME;
+    }
+
     private int countFreeCells(SlotTime ofBudget) {
       return Long.bitCount(ofBudget.findCellsAbove(leased));
     }

@@ -52,6 +52,9 @@ public final class TrackerClient {
    */
   private static final int REGISTRATION_SPREAD_MS = 6_000;
 
+  /** Viewers of the watched title prefer peers that keep a slot for their cached titles. */
+  private static final int SINGLE_SLOT_LOAD_PERCENT = 40;
+
   private final long incarnation;
   private final int port;
   private final TrackerTransport transport;
@@ -446,13 +449,29 @@ public final class TrackerClient {
         port,
         slotBudget.getMinCount(),
         leaseLimit.getMinCount(),
-        loadPercent,
+        isServer ? loadPercent : Math.max(loadPercent, computeSlotPrice(link, nowMs)),
         nowMs,
         link.holdings.buildUpdate(),
         alternateEndpoint,
         slotBudget.findCellsAbove(slotBudget.getMinCount()),
         leaseLimit.findCellsAbove(leaseLimit.getMinCount()),
         slotKilobitsPerSecond);
+  }
+
+  /**
+   * Returns what a lease in the link's shard costs the peer's other shards, as a load. It moves the
+   * viewers that have another source, and revokes nothing. See journal/slot-prices.md.
+   */
+  private int computeSlotPrice(TrackerLink link, long nowMs) {
+    for (TrackerLink other : links) {
+      if (other != link
+          && !link.share.hasSameIspDemand()
+          && (other.dormancy.isWakeRequested(nowMs) || other.share.needsSlotTime())) {
+        return 100;
+      }
+    }
+    boolean isWakeShard = links.size() > 1 && link.dormancy.getWakeShardId() == null;
+    return isWakeShard ? SINGLE_SLOT_LOAD_PERCENT / Math.max(1, getSlotCount()) : 0;
   }
 
   private boolean removeIfClosed(TrackerLink link, boolean hasNothingToReport) {

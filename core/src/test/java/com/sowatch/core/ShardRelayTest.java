@@ -15,6 +15,8 @@ import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.SlotTime;
+import com.sowatch.protocol.Ticket;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -141,6 +143,52 @@ class ShardRelayTest {
 
     assertThat(assignment.sourceId()).isEqualTo(open.peerId);
     assertThat(assignment.relay()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NO_PATH", "UNREACHABLE", "CORRUPT"})
+  void reportedPeerIsRelayedAtOnceOnlyIfItsDirectPathDidNotOpen(FailureKind kind) {
+    addRelay(1, 1);
+    ScriptedClient viewer = addViewer();
+    viewer.setReachability(Reachability.INDEPENDENT_MAPPING);
+    viewer.sendHeartbeat();
+    assertThat(requestAssignment(viewer).relay()).isNull();
+
+    viewer.reportFailure(holder.peerId, kind, 5);
+    Assignment assignment = viewer.requestList(Purpose.REFRESH, 5).list().assignments().getFirst();
+
+    boolean isRelayExpected = kind == FailureKind.NO_PATH;
+    assertThat(assignment.sourceId()).isEqualTo(isRelayExpected ? holder.peerId : server.peerId);
+    assertThat(assignment.relay() != null).isEqualTo(isRelayExpected);
+  }
+
+  @Test
+  void relayedLeaseIsWidenedOnlyIntoTimeThatItsRelayHas() {
+    ScriptedClient relay = addRelay(1, 0);
+    relay.relaySlotCount = 1;
+    relay.extraCells = new LeaseWindow(10, 15).getCells();
+    relay.sendHeartbeat();
+    ScriptedClient viewer = addViewer();
+    viewer.cadence = CADENCE;
+    Assignment first = requestAssignment(viewer);
+    assertThat(viewer.requestList(Purpose.REFRESH, 5).list().assignments())
+        .extracting(assignment -> assignment.ticket().window())
+        .hasSize(2)
+        .startsWith(first.ticket().window());
+
+    relay.extraCells = new LeaseWindow(60, 29).getCells();
+    relay.sendHeartbeat();
+    List<Assignment> widened = viewer.requestList(Purpose.REFRESH, 5).list().assignments();
+
+    assertThat(widened).hasSize(1);
+    Ticket relayTicket = widened.getFirst().relay().ticket();
+    assertThat(relayTicket.leaseId()).isEqualTo(first.relay().ticket().leaseId());
+    assertThat(relayTicket.window().getCells() & ~relay.extraCells).isZero();
+    fixture.electLeader();
+    assertThat(relay.sendHeartbeat().acknowledgement().getLeasedTime())
+        .isEqualTo(SlotTime.of(0, relayTicket.window().getCells()));
+    assertThat(holder.sendHeartbeat().acknowledgement().getLeasedTime())
+        .isEqualTo(SlotTime.of(0, widened.getFirst().ticket().window().getCells()));
   }
 
   @Test

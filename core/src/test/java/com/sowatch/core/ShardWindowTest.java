@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Cadence;
+import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
 import com.sowatch.protocol.SlotTime;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sources have 10 Mbit/s a slot, so a piece takes 1.6 s and a setup. */
 class ShardWindowTest {
@@ -110,6 +115,70 @@ class ShardWindowTest {
     assertThat(fixture.shard.getStatistics().leaseCount()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7, 14})
+  void nearLeaseGrowsIntoAdjacentFreeCellsAndReplacesTheServer(int earlierCellCount) {
+    ScriptedClient peer = fixture.addPeer(0, 0, 0, 400);
+    peer.extraCells = new LeaseWindow(60, 15).getCells();
+    setSlotRate(peer, 10_000);
+    ScriptedClient server = setSlotRate(fixture.addServer(0, 5), 10_000);
+    ScriptedClient viewer = addViewer(4_000, 0);
+    viewer.cadence = viewer.cadence.withStartMs(LeaseWindow.FRAME_MS);
+    Reply first = viewer.requestList(Purpose.JOIN, 5);
+    assertThat(ScriptedClient.getSourceIds(first)).containsExactly(peer.peerId, server.peerId);
+
+    peer.extraCells = new LeaseWindow(60 - earlierCellCount, 29).getCells();
+    peer.sendHeartbeat();
+    List<Assignment> widened = getAssignments(viewer.requestList(Purpose.REFRESH, 5));
+
+    assertThat(widened)
+        .extracting(assignment -> assignment.ticket().leaseId())
+        .containsExactly(getAssignments(first).getFirst().ticket().leaseId());
+    long cells = widened.getFirst().ticket().window().getCells();
+    assertThat(getAssignments(first).getFirst().ticket().window().getCells() & ~cells).isZero();
+    assertThat(cells & ~peer.extraCells).isZero();
+    fixture.electLeader();
+    assertThat(peer.sendHeartbeat().acknowledgement().getLeasedTime())
+        .isEqualTo(SlotTime.of(0, cells));
+  }
+
+  @Test
+  void dormantPeerIsWokenForThePiecesThatANearLeaseDoesNotCarry() {
+    ScriptedClient peer = fixture.addPeer(0, 0, 0, 400);
+    peer.extraCells = new LeaseWindow(60, 15).getCells();
+    setSlotRate(peer, 10_000);
+    setSlotRate(fixture.addServer(0, 5), 10_000);
+    ScriptedClient dormant = fixture.addViewer(1);
+    dormant.slotCount = 0;
+    dormant.wakeShardId = 1;
+    dormant.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(0, 50)));
+
+    addViewer(4_000, 0).requestList(Purpose.JOIN, 5);
+
+    assertThat(fixture.shard.takeWakeRequests())
+        .singleElement()
+        .matches(wake -> wake.peerId() == dormant.peerId);
+  }
+
+  @Test
+  void distantViewerLeavesAPeerThatAViewerOfItsIspLacks() {
+    ScriptedClient needed = setSlotRate(fixture.addPeer(0, 2, 0, 400), 10_000);
+    ScriptedClient distant = addViewer(4_000, 0);
+    distant.moveTo(Role.VIEWER, 2);
+    distant.requestList(Purpose.JOIN, 5);
+    ScriptedClient other = setSlotRate(fixture.addPeer(4, 4, 0, 400), 10_000);
+    assertThat(ScriptedClient.getSourceIds(distant.requestList(Purpose.REFRESH, 5)))
+        .containsExactly(needed.peerId);
+
+    // This viewer needs whole slots, so the distant one's window is not worth a claim to it.
+    ScriptedClient near = fixture.addViewer(0);
+    near.send(near.buildExchange(Purpose.JOIN, near.buildDemand(5, 1, 2)));
+    needed.sendHeartbeat();
+
+    assertThat(ScriptedClient.getSourceIds(distant.requestList(Purpose.REFRESH, 5)))
+        .containsExactly(other.peerId);
+  }
+
   @Test
   void windowsStayWithinTheCellsOfABudget() {
     ScriptedClient peer = fixture.addPeer(0, 0, 0, 400);
@@ -155,7 +224,7 @@ class ShardWindowTest {
     setSlotRate(fixture.addPeer(1, 1, 0, 400), 10_000);
     assertThat(getAssignments(viewer.requestList(Purpose.REFRESH, 5)))
         .singleElement()
-        .matches(assignment -> assignment.leadSeconds() == 6);
+        .matches(assignment -> assignment.leadSeconds() == 16);
   }
 
   @Test

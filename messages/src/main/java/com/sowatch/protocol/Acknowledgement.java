@@ -29,6 +29,9 @@ public record Acknowledgement(
     @OptionalField(omitsDefault = true) long idleCells,
     @OptionalField @Nullable Mapping mapping,
     @OptionalField int returnDelayMs) {
+  /** From this {@link #demandWeight} on, a viewer in a peer's own ISP lacks a near source. */
+  public static final int SAME_ISP_WEIGHT = 64;
+
   private static final int POLLING_RETURN_COUNT = 2;
   private static final int SPARSE_RETURN_COUNT = 6;
 

@@ -230,7 +230,7 @@ public final class Assigner {
           && leases.isOfCurrentIncarnation(lease)
           && (demand.cadence() == null
               || (purpose == Purpose.REPAIR && leases.getChargedWindow(lease).isWhole()))) {
-        ledger.widenLease(lease, nowMs);
+        ledger.widenLease(lease, LeaseWindow.WHOLE, nowMs);
       }
       if (!leases.isRenewable(lease) && availability.isListable(source, nowMs)) {
         // Even if no list follows, so that the leases within the source's limit can be renewed.
@@ -238,7 +238,7 @@ public final class Assigner {
       }
       if (!leases.isOfCurrentIncarnation(lease)
           || !isUsable(lease)
-          || reputations.isAvoiding(viewer, source, nowMs)
+          || (members.isServer(source) && reputations.isAvoiding(viewer, source, nowMs))
           || (demand.getMaxListSize() > Relay.MAX_LIST_SIZE && leases.findRelay(lease) != NONE)) {
         continue;
       }

@@ -237,7 +237,10 @@ public final class HeartbeatScheduler {
     }
     if (leases.isRetired(lease) || leases.isBridge(lease)) {
       // Only an exchange frees the slot.
-      return leases.isOnRelay(lease) || claims.wasClaimed(source) || ranker.isContended(source)
+      return leases.isOnRelay(lease)
+              || supplies.isAwaited(source)
+              || claims.wasClaimed(source)
+              || ranker.isContended(source)
           ? 0
           : Long.MAX_VALUE;
     }

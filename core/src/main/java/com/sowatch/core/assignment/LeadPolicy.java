@@ -28,8 +28,11 @@ final class LeadPolicy {
 
   private static final int COSTLY_LEAD_MS = 2_000;
 
-  /** Longer than any window's, so that a near source is fully used before a costly one. */
-  private static final int PREFERRED_LEAD_MS = 2 * LeaseWindow.FRAME_MS;
+  /**
+   * Longer than any window's, so that a near source is fully used before a costly one. It also lets
+   * the viewer wait for the first window of its next near source.
+   */
+  private static final int NEAR_LEAD_MS = 2 * LeaseWindow.FRAME_MS;
 
   private static final int PREFERRED_COSTLY_LEAD_MS = 10_000;
 
@@ -64,8 +67,7 @@ final class LeadPolicy {
    */
   int getListedLeadMs(int lease, boolean isCostly, boolean isPreferred, int slotCount) {
     if (isPreferred) {
-      return Math.max(
-          leases.getLeadMs(lease), isCostly ? PREFERRED_COSTLY_LEAD_MS : PREFERRED_LEAD_MS);
+      return Math.max(leases.getLeadMs(lease), isCostly ? PREFERRED_COSTLY_LEAD_MS : NEAR_LEAD_MS);
     }
     // No peer has these pieces, so viewers just behind can follow only this one.
     boolean isFollowable =
@@ -77,6 +79,8 @@ final class LeadPolicy {
           ? 2 * COSTLY_LEAD_MS
           : COSTLY_LEAD_MS;
     }
-    return leases.getLeadMs(lease);
+    return isCostly
+        ? leases.getLeadMs(lease)
+        : Math.max(leases.getLeadMs(lease), Math.min(NEAR_LEAD_MS, windows.getMaxLeadMs()));
   }
 }

@@ -220,16 +220,34 @@ public final class LeaseLedger {
     }
   }
 
-  /** Makes the lease a whole slot, if the rest of that is free or still charged to it. */
-  void widenLease(int lease, long nowMs) {
-    long freeCells = slots.findFreeCells(leases.getSource(lease));
-    if ((freeCells | leases.getChargedWindow(lease).getCells()) == -1L
-        && !leases.isRetired(lease)
-        && !leases.isOnRelay(lease)
-        && leases.findRelayLease(lease) == NONE) {
-      leases.setWindow(lease, LeaseWindow.WHOLE, nowMs);
-      chargeIssuedWindow(lease, nowMs);
+  /**
+   * Gives the lease and its relay {@code window}, if that contains the window of every earlier
+   * ticket, and the rest of it is free.
+   */
+  void widenLease(int lease, LeaseWindow window, long nowMs) {
+    int source = leases.getSource(lease);
+    if (leases.isOnRelay(lease) || !canWiden(lease, window, slots.findFreeCells(source))) {
+      return;
     }
+    int relayLease = leases.findRelayLease(lease);
+    if (relayLease != NONE) {
+      int relay = leases.getSource(relayLease);
+      LeaseWindow relayWindow = relayWindows.toRelayWindow(window, source, relay);
+      if (!canWiden(relayLease, relayWindow, relayWindows.findFreeCells(relay, relay))) {
+        return;
+      }
+      leases.setWindow(relayLease, relayWindow, nowMs);
+      chargeIssuedWindow(relayLease, nowMs);
+    }
+    leases.setWindow(lease, window, nowMs);
+    chargeIssuedWindow(lease, nowMs);
+  }
+
+  private boolean canWiden(int lease, LeaseWindow window, long freeCells) {
+    long chargedCells = leases.getChargedWindow(lease).getCells();
+    return !leases.isRetired(lease)
+        && (chargedCells & ~window.getCells()) == 0
+        && (window.getCells() & ~(chargedCells | freeCells)) == 0;
   }
 
   /** Frees the part of a narrowed lease that no ticket covers any longer. */

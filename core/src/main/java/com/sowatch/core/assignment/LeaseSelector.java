@@ -136,6 +136,7 @@ final class LeaseSelector {
         return;
       }
       selectLease(lease, LeaseRole.PLAYBACK);
+      widenNearLease(lease, missingCount);
       if (!leads.isFetchingAhead(lease) && purpose != Purpose.REPAIR) {
         ledger.narrowLease(lease, windows.narrowWindow(lease, missingCount), nowMs);
       }
@@ -244,6 +245,20 @@ final class LeaseSelector {
     if (isRelayed(lease) && ++relayCount == Relay.MAX_COUNT_PER_LIST) {
       ranker.disallowRelays();
       held.removeIfInt(this::isRelayed);
+    }
+  }
+
+  /** A second lease on the same peer would need another guard, and through a relay another path. */
+  private void widenNearLease(int lease, int pieceCount) {
+    int source = leases.getSource(lease);
+    if (!leases.getWindow(lease).isWhole()
+        && windows.countPieces(lease) < pieceCount
+        && !ranker.isCostly(source)
+        && !claims.isKeptFrom(source, viewer, nowMs)) {
+      LeaseWindow window = windows.findWiderWindow(lease, pieceCount);
+      if (window != null) {
+        ledger.widenLease(lease, window, nowMs);
+      }
     }
   }
 

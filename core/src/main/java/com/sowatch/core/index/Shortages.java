@@ -1,6 +1,7 @@
 package com.sowatch.core.index;
 
 import static com.sowatch.core.flat.Rows.NEVER;
+import static com.sowatch.protocol.Acknowledgement.SAME_ISP_WEIGHT;
 
 import com.sowatch.core.member.PieceRanges;
 import com.sowatch.protocol.Timing;
@@ -15,9 +16,6 @@ final class Shortages {
 
   /** The slot would replace a server. */
   private static final int SERVER_WEIGHT = 16;
-
-  /** The slot would keep a transfer inside the peer's ISP. */
-  private static final int SAME_ISP_WEIGHT = 64;
 
   private static final int CAPACITY = 8;
 

@@ -31,6 +31,7 @@ public final class Supplies {
   private static final IntColumn PORT = SEGMENT.addInt(16);
   private static final IntColumn RECENT_DEMAND = SEGMENT.addInt(16);
   private static final IntColumn LOAD_PERCENT = SEGMENT.addInt(7);
+  private static final FlagColumn IS_NEEDED_IN_ISP = SEGMENT.addFlag();
   private static final FlagColumn HAS_ALTERNATE_ENDPOINT = SEGMENT.addFlag();
 
   private final Rows rows;
@@ -104,6 +105,20 @@ public final class Supplies {
 
   public int getLoadPercent(int source) {
     return rows.get(source, LOAD_PERCENT);
+  }
+
+  /** Returns whether, at the peer's latest exchange, a viewer of its ISP lacked its slots. */
+  public boolean isNeededInIsp(int peer) {
+    return rows.get(peer, IS_NEEDED_IN_ISP);
+  }
+
+  public void setNeededInIsp(int peer, boolean isNeeded) {
+    rows.set(peer, IS_NEEDED_IN_ISP, isNeeded);
+  }
+
+  /** Returns whether a viewer of this shard or of another waits for the peer's slots. */
+  public boolean isAwaited(int peer) {
+    return isNeededInIsp(peer) || getLoadPercent(peer) == 100;
   }
 
   /** Returns the time on the source's clock, too low by the delay of a recent exchange. */

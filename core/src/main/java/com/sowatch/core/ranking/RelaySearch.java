@@ -75,7 +75,7 @@ public final class RelaySearch implements HolderIndex.Visitor {
     if (!ranker.allowsRelay()
         || members.isServer(holder)
         || !pairRules.canSendRelayNotice(holder)
-        || !ranker.isAllowed(holder)) {
+        || !ranker.isAllowed(holder, true)) {
       return NONE;
     }
     int relay = searchIsp(ranker.getViewer(), holder);

@@ -109,10 +109,10 @@ public final class SourceSearch {
     public boolean visitRange(int holder, float score) {
       if (holder != skippedPeer
           && availability.hasFreeSlot(holder)
-          && ranker.isAllowed(holder)
+          && ranker.isAllowed(holder, true)
           && !claims.isKeptFrom(holder, ranker.getViewer(), ranker.getNowMs())
           && pairRules.canSendRelayNotice(holder)
-          && !pairRules.canConnect(ranker.getViewer(), holder, ranker.getNowMs())
+          && !ranker.isEligible(holder)
           && windows.findWindow(holder) != null) {
         holderCount++;
         int relay = relaySearch.findRelay(holder);

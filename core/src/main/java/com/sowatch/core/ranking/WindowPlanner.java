@@ -263,9 +263,7 @@ public final class WindowPlanner {
    * spares reading the source's leases.
    */
   private @Nullable LeaseWindow findWindow(int source, boolean isPositioned) {
-    long freeCells =
-        slots.findFreeCells(source)
-            & (relay == NONE ? -1L : relayWindows.findFreeCells(source, relay));
+    long freeCells = findFreeCells(source, relay);
     boolean isWholeOnly = isJustAhead(source);
     int transferMs = findTransferMs(source);
     int cellCount = countTransferCells(transferMs, requestedCount);
@@ -304,6 +302,41 @@ public final class WindowPlanner {
     return isExtended ? Windows.getWindow(currentCell, window.cellCount() + 1) : window;
   }
 
+  /**
+   * Returns a window around the lease's charged one that carries more pieces, up to {@code
+   * pieceCount}; null if the cells beside it are not free.
+   */
+  public @Nullable LeaseWindow findWiderWindow(int lease, int pieceCount) {
+    int source = leases.getSource(lease);
+    int via = leases.findRelay(lease);
+    LeaseWindow charged = leases.getChargedWindow(lease);
+    long cells = charged.getCells() | findFreeCells(source, via);
+    int transferMs = getTransferMs(source, via);
+    int currentCount = countPieces(transferMs, leases.getWindow(lease));
+    for (int count = pieceCount; count > currentCount; count -= 1 + count / 8) {
+      int cellCount = Math.max(countTransferCells(transferMs, count), charged.cellCount());
+      if (cellCount == CELLS_PER_FRAME && cells == -1L) {
+        return LeaseWindow.WHOLE;
+      }
+      int distance = findDistanceBack(Windows.findRuns(cells, cellCount), charged.firstCell());
+      if (distance <= cellCount - charged.cellCount()) {
+        int firstCell = Math.floorMod(charged.firstCell() - distance, CELLS_PER_FRAME);
+        return Windows.getWindow(firstCell, cellCount);
+      }
+    }
+    return null;
+  }
+
+  private long findFreeCells(int source, int via) {
+    return slots.findFreeCells(source)
+        & (via == NONE ? -1L : relayWindows.findFreeCells(source, via));
+  }
+
+  /** Returns how far the latest of {@code cells} is before {@code cell}; 64 if there is none. */
+  private static int findDistanceBack(long cells, int cell) {
+    return Long.numberOfLeadingZeros(Long.rotateRight(cells, cell + 1));
+  }
+
   /** Returns the part of the lease's window that {@code pieceCount} pieces need. */
   public LeaseWindow narrowWindow(int lease, int pieceCount) {
     LeaseWindow window = leases.getWindow(lease);
@@ -337,7 +370,7 @@ public final class WindowPlanner {
     long edges = firstCells & runs & ~(Long.rotateLeft(runs, 1) & Long.rotateRight(runs, 1));
     long candidates = edges != 0 ? edges : firstCells & runs;
     int latestCell = findLatestCell(source, startMs);
-    int distance = Long.numberOfLeadingZeros(Long.rotateRight(candidates, latestCell + 1));
+    int distance = findDistanceBack(candidates, latestCell);
     return Windows.getWindow(Math.floorMod(latestCell - distance, CELLS_PER_FRAME), cellCount);
   }
 

@@ -26,7 +26,12 @@ public final class AvoidedSources {
 
   /** A change of either end's mapping from {@code excusedFromMs} on explains the failure. */
   private record Failure(
-      long sourceId, long serverReference, long untilMs, long excusedFromMs, boolean wasAssigned) {}
+      long sourceId,
+      long serverReference,
+      long untilMs,
+      long excusedFromMs,
+      boolean wasAssigned,
+      boolean allowsRelay) {}
 
   private final Members members;
   private final List<Failure> failures = new ArrayList<>(1);
@@ -62,15 +67,17 @@ public final class AvoidedSources {
             members.isServer(source) ? members.getReference(source) : NONE,
             nowMs + durationMs,
             excusedFromMs,
-            true));
+            true,
+            kind == FailureKind.NO_PATH));
   }
 
   /** Adds a peer to which no path has opened under a lease of another shard. */
   void addCarriedPair(int peer, long nowMs) {
     failures.removeIf(failure -> nowMs >= failure.untilMs());
-    if (failures.size() < CAPACITY && !containsSource(peer, NEVER, nowMs)) {
+    if (failures.size() < CAPACITY && !containsSource(peer, false, NEVER, nowMs)) {
       failures.add(
-          new Failure(members.getPeerId(peer), NONE, nowMs + Timing.FAILED_PAIR_MS, nowMs, false));
+          new Failure(
+              members.getPeerId(peer), NONE, nowMs + Timing.FAILED_PAIR_MS, nowMs, false, true));
     }
   }
 
@@ -81,10 +88,12 @@ public final class AvoidedSources {
             failure -> !failure.wasAssigned() && failure.sourceId() == members.getPeerId(peer));
   }
 
-  boolean containsSource(int source, long pathResetMs, long nowMs) {
+  /** With {@code isRelayed}, ignores the failures to open a direct path. */
+  boolean containsSource(int source, boolean isRelayed, long pathResetMs, long nowMs) {
     for (int i = 0; i < failures.size(); i++) {
       Failure failure = failures.get(i);
       if (failure.sourceId() == members.getPeerId(source)
+          && !(isRelayed && failure.allowsRelay())
           && pathResetMs < failure.excusedFromMs()
           && nowMs < failure.untilMs()) {
         return true;

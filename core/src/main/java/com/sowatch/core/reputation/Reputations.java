@@ -60,9 +60,14 @@ public final class Reputations {
   }
 
   public boolean isAvoiding(int viewer, int source, long nowMs) {
+    return isAvoiding(viewer, source, false, nowMs);
+  }
+
+  /** A peer to which no direct path has opened is not avoided if the path {@code isRelayed}. */
+  public boolean isAvoiding(int viewer, int source, boolean isRelayed, long nowMs) {
     AvoidedSources avoided = avoidedSources.get(viewer);
     return avoided != null
-        && avoided.containsSource(source, paths.findPathResetMs(viewer, source), nowMs);
+        && avoided.containsSource(source, isRelayed, paths.findPathResetMs(viewer, source), nowMs);
   }
 
   public @Nullable AvoidedSources findAvoidedSources(int viewer) {

@@ -262,18 +262,25 @@ final class WakePlanner {
     return piece;
   }
 
-  /** Returns the lowest score of the viewer's sources that hold {@code piece}, servers aside. */
+  /**
+   * Returns the score that a woken peer has to beat: that of the costliest source of the viewer's
+   * playback, even beside a near one; without any, that of its best holder of {@code piece}.
+   */
   private float findLeasedScore(int viewer, Demand demand, int piece) {
-    float score = ranker.getServerPrice();
+    float costlyScore = 0;
+    float holderScore = Float.POSITIVE_INFINITY;
     for (int lease = leases.getFirst(viewer); lease != NONE; lease = leases.getNext(lease)) {
       int source = leases.getSource(lease);
-      if (!leases.isRetired(lease)
-          && ranker.isRenewable(lease)
-          && holdings.hasPiece(source, demand.titleId(), piece)) {
-        score = Math.min(score, ranker.scoreSource(source));
+      if (leases.isRetired(lease) || !ranker.isRenewable(lease)) {
+        continue;
+      }
+      if (leases.isForPlayback(lease) && ranker.isCostly(source)) {
+        costlyScore = Math.max(costlyScore, ranker.scoreSource(source));
+      } else if (holdings.hasPiece(source, demand.titleId(), piece)) {
+        holderScore = Math.min(holderScore, ranker.scoreSource(source));
       }
     }
-    return score;
+    return Math.min(ranker.getServerPrice(), costlyScore > 0 ? costlyScore : holderScore);
   }
 
   private boolean isGrowing(int source, int titleId, int endPiece) {

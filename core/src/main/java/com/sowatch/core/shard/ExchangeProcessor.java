@@ -219,7 +219,9 @@ final class ExchangeProcessor {
     if (members.isServer(source)) {
       return Math.min(65_535, 2 + recentDemand);
     }
-    return slots.findFreeCells(source) != -1L ? swarms.findDemandWeight(source, nowMs) : 1;
+    int weight = slots.findFreeCells(source) != -1L ? swarms.findDemandWeight(source, nowMs) : 1;
+    supplies.setNeededInIsp(source, weight >= Acknowledgement.SAME_ISP_WEIGHT);
+    return weight;
   }
 
   private Reply createReply(
