@@ -15,6 +15,7 @@ import com.sowatch.protocol.SlotTime;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +37,24 @@ class ShardWindowTest {
     ScriptedClient server = setSlotRate(fixture.addServer(0, 1), 250_000);
 
     assertThat(fillSource(server, 4_000, 150, 5)).hasSizeGreaterThanOrEqualTo(10);
+  }
+
+  @Test
+  void serverGivesWholeSlotsWithAShortLeadUntilAQuarterOfThemIsLeased() {
+    setSlotRate(fixture.addServer(0, 16), 250_000);
+    ScriptedClient first = addViewer(1_000, 0);
+    first.cadence = first.cadence.withStartMs(LeaseWindow.FRAME_MS);
+    Reply reply = first.send(first.buildExchange(Purpose.JOIN, first.buildDemand(5, 1, 2)));
+    assertThat(getAssignments(reply))
+        .singleElement()
+        .matches(assignment -> assignment.ticket().window().isWhole())
+        .matches(assignment -> assignment.leadSeconds() == 2);
+
+    assertThat(
+            IntStream.range(1, 5)
+                .mapToObj(i -> addViewer(4_000, 0).requestList(Purpose.JOIN, 20 * i)))
+        .extracting(list -> getWindow(list).isWhole())
+        .containsExactly(true, true, false, false);
   }
 
   @Test

@@ -170,7 +170,7 @@ class SourceLifecycleTest extends ClusterFixture {
 
     seeder.agent.setSlotCount(1, cluster.nowMs);
     seeder.poll();
-    cluster.runFor(25_000);
+    cluster.runFor(35_000); // The excess viewer first plays its buffer of 16 s.
 
     assertThat(List.of(viewer, other))
         .allMatch(node -> node.latePieceCount == 0)

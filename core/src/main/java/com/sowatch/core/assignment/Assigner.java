@@ -295,7 +295,7 @@ public final class Assigner {
             : demand.firstPiece();
     int costTier = findCostTier(lease);
     int leadMs =
-        leads.getListedLeadMs(lease, costTier > 0, costTier < maxCostTier, demand.slotCount());
+        leads.getListedLeadMs(lease, costTier > 0, costTier < maxCostTier, demand);
     Ticket ticket =
         new Ticket(
             leases.getId(lease),

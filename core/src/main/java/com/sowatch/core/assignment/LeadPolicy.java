@@ -7,6 +7,7 @@ import com.sowatch.core.member.Members;
 import com.sowatch.core.ranking.WindowPlanner;
 import com.sowatch.core.state.MemberTables;
 import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.LeaseWindow;
 
 /**
@@ -65,7 +66,7 @@ final class LeadPolicy {
    *
    * @param isPreferred whether the list also has a source of a costlier kind
    */
-  int getListedLeadMs(int lease, boolean isCostly, boolean isPreferred, int slotCount) {
+  int getListedLeadMs(int lease, boolean isCostly, boolean isPreferred, Demand demand) {
     if (isPreferred) {
       return Math.max(leases.getLeadMs(lease), isCostly ? PREFERRED_COSTLY_LEAD_MS : NEAR_LEAD_MS);
     }
@@ -75,7 +76,7 @@ final class LeadPolicy {
             && leases.getRole(lease) == LeaseRole.PLAYBACK
             && holdings.hasRecord(leases.getViewer(lease));
     if (isCostly && !isFollowable && leases.getLeadMs(lease) <= Assignment.DEFAULT_LEAD_MS) {
-      return slotCount > 1 && leases.getWindow(lease).isWhole()
+      return demand.slotCount() > 1 && demand.cadence() == null
           ? 2 * COSTLY_LEAD_MS
           : COSTLY_LEAD_MS;
     }

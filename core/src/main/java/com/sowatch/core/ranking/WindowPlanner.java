@@ -42,6 +42,10 @@ public final class WindowPlanner {
 
   private static final int MAX_CHECKED_PIECE_COUNT = 16;
 
+  // The spare slots of an idle server's budget, and its leased share.
+  private static final int MIN_IDLE_SLOT_COUNT = 8;
+  private static final float MAX_IDLE_UTILIZATION = 0.25f;
+
   /** What a second hop adds to the round trips before a first byte. */
   private static final int RELAY_SETUP_MS = 25;
 
@@ -267,7 +271,11 @@ public final class WindowPlanner {
     boolean isWholeOnly = isJustAhead(source);
     int transferMs = findTransferMs(source);
     int cellCount = countTransferCells(transferMs, requestedCount);
-    if (freeCells == -1L && (cellCount == CELLS_PER_FRAME || isWholeOnly || demand.isUrgent())) {
+    if (freeCells == -1L
+        && (cellCount == CELLS_PER_FRAME
+            || isWholeOnly
+            || demand.isUrgent()
+            || isIdleServer(source))) {
       return LeaseWindow.WHOLE;
     }
     if (isWholeOnly || cadence == null || transferMs == 0) {
@@ -343,6 +351,7 @@ public final class WindowPlanner {
     int cellCount = countTransferCells(getTransferMs(lease), pieceCount);
     if (countPieces(lease) <= pieceCount
         || cellCount >= window.cellCount()
+        || isIdleServer(leases.getSource(lease))
         || isJustAhead(leases.getSource(lease))) {
       return window;
     }
@@ -387,6 +396,16 @@ public final class WindowPlanner {
   /** Returns the first cell that begins after {@code delayMs}. */
   private int findLatestCell(int source, int delayMs) {
     return LeaseWindow.findCell(supplies.toSourceMs(source, nowMs) + delayMs + CELL_MS);
+  }
+
+  /**
+   * A window makes its viewer fetch up to a frame early, which a seek or a departure wastes. A
+   * server with slots to spare therefore gives whole ones. See journal/random-workloads.md.
+   */
+  private boolean isIdleServer(int source) {
+    return members.isServer(source)
+        && slots.countSpareCells(source) >= MIN_IDLE_SLOT_COUNT * CELLS_PER_FRAME
+        && slots.computeUtilization(source) < MAX_IDLE_UTILIZATION;
   }
 
   /** Such a source may get a piece only after the window in which the viewer needs it. */
