@@ -72,6 +72,11 @@ public final class SourceSearch {
 
   private final class PeerVisitor implements HolderIndex.Visitor {
     @Override
+    public void prefetchGroups(int[] groups, int count) {
+      ranker.prefetchCosts(groups, count);
+    }
+
+    @Override
     public float scoreRange(int group, int endPiece) {
       return ranker.scoreGroup(group) + classPrice + Ranker.scoreLead(endPiece - firstPiece);
     }
