@@ -13,6 +13,8 @@ class WindowDelayTest extends ClusterFixture {
   @ValueSource(ints = {200, 300})
   void viewerKeepsWindowsWhileEveryReplyIsDelayed(int delayMs) {
     server.agent.setSlotRate(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
+    server.agent.setSlotCount(4, cluster.nowMs); // With many idle slots, it would give whole ones.
+    cluster.runFor(5_000);
     viewer.replyDelayMs = delayMs;
     viewer.play(TITLE, 0);
     viewer.fetchPieces(10);

@@ -294,8 +294,7 @@ public final class Assigner {
             ? leases.getFirstPiece(lease)
             : demand.firstPiece();
     int costTier = findCostTier(lease);
-    int leadMs =
-        leads.getListedLeadMs(lease, costTier > 0, costTier < maxCostTier, demand);
+    int leadMs = leads.getListedLeadMs(lease, costTier > 0, costTier < maxCostTier, demand);
     Ticket ticket =
         new Ticket(
             leases.getId(lease),
