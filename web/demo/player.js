@@ -25,15 +25,14 @@ function showStatistics(statistics) {
 async function playTitle() {
   const status = document.querySelector("#status");
   const { account_url: accountUrl } = await (await fetch("settings.json")).json();
+  const reporter = parameters.has("viewer") ? await import("./report.js") : undefined;
   const hls = new Hls();
   const sowatch = new Sowatch({ accountUrl, title });
-  if (parameters.has("viewer")) {
-    (await import("./report.js")).startReports(parameters, sowatch, hls, video);
-  }
   sowatch.on("state", ({ state, error }) => {
     status.textContent = `Sowatch is ${state}${error ? `: ${error.message}` : ""}`;
   });
   sowatch.attachHls(hls);
+  reporter?.startReports(parameters, sowatch, hls, video);
   hls.loadSource(sowatch.url);
   hls.attachMedia(video);
   setInterval(() => showStatistics(sowatch.getStatistics()), 250);

@@ -29,19 +29,15 @@ export function startReports(parameters, sowatch, hls, video) {
   video.addEventListener("waiting", () => (report.stall_count += Number(video.currentTime > 0.5)));
 
   // hls.js gives a segment's buffer to its worker, so the loader's result is hashed before that.
-  hls.config.fLoader = function (config) {
-    const loader = new config.loader(config);
-    const load = loader.load.bind(loader);
-    loader.load = (context, policy, callbacks) =>
-      load(context, policy, {
-        ...callbacks,
-        onProgress(stats, _, data, details) {
-          const name = context.url.split("/").pop();
-          computeDigest(data).then((digest) => (report.segment_digests[name] = digest));
-          callbacks.onProgress?.(stats, context, data, details);
-        },
-      });
-    return loader;
+  hls.config.fLoader = class extends hls.config.loader {
+    load(context, policy, callbacks) {
+      const onSuccess = (response, ...rest) => {
+        const name = context.url.split("/").pop();
+        computeDigest(response.data).then((digest) => (report.segment_digests[name] = digest));
+        callbacks.onSuccess(response, ...rest);
+      };
+      super.load(context, policy, { ...callbacks, onSuccess });
+    }
   };
 
   setInterval(() => {

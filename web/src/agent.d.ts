@@ -108,6 +108,7 @@ declare module "sowatch-agent" {
     onAccessConfirmed(): void;
     onTitleWithdrawn(): void;
     onStaleWithdrawal(stateVersion: string): void;
+    onRevoked(): void;
     onCredentialExpired(): void;
     onPieceAccepted(piece: number, isLate: boolean): void;
     onPieceMissed(piece: number): void;
@@ -122,7 +123,7 @@ declare module "sowatch-agent" {
     leave(): void;
     decodeMessage(plaintext: Int8Array): MessageHandle | null;
     onMessage(message: MessageHandle): void;
-    awaitBytes(readerId: number, position: number, endPosition: number): void;
+    awaitBytes(readerId: number, position: number, endPosition: number, isStarved: boolean): void;
     recordRead(position: number, byteCount: number): void;
     closeReader(readerId: number, lastPosition: number): void;
     onTransferFailed(transfer: TransferHandle, isRefused: boolean): void;

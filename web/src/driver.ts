@@ -53,7 +53,6 @@ export class AgentDriver {
     this.agent = undefined;
     this.timer?.cancel();
     agent?.leave();
-    agent?.poll();
   }
 
   private pollAgent(): void {

@@ -14,6 +14,9 @@ const PASS_EXPIRY_OFFSET = 14;
 /** Leases outlast a renewal, so the previous ticket key is accepted for the length of one. */
 const PREVIOUS_KEY_VALIDITY_MS = 30_000;
 
+/** The time to get a new peer id, if a revoked subject only has the same hash as this one. */
+const REVOCATION_DELAY_MS = 15_000;
+
 /** The monotonic clock may stop while the device sleeps, which shows as a skew. */
 const MAX_CLOCK_SKEW_MS = 2_000;
 
@@ -38,6 +41,7 @@ export class Grant {
   private descriptorDueMs = 0;
   private expiryMs = 0;
   private expiryError: SowatchError | undefined;
+  private revocationMs = Infinity;
   private checkedMs = 0;
   private nextRequestMs = 0;
   private failureCount = 0;
@@ -83,6 +87,8 @@ export class Grant {
     this.tick = tick;
     if (gapMs > MAX_TICK_GAP_MS || skewMs > MAX_CLOCK_SKEW_MS) {
       this.lifetime.abort(new SowatchError("interrupted", "the page has been suspended"));
+    } else if (tick.monotonicMs >= this.revocationMs) {
+      this.lifetime.abort(new SowatchError("refused", "the user is revoked", 403));
     } else if (tick.monotonicMs >= this.expiryMs) {
       this.lifetime.abort(
         this.expiryError ?? new SowatchError("unavailable", "the access pass has expired"),
@@ -102,6 +108,12 @@ export class Grant {
   recordConfirmation(): void {
     this.checkedMs = performance.now();
     this.withdrawalVersion = undefined;
+    this.revocationMs = Infinity;
+  }
+
+  recordRevocation(): void {
+    this.revocationMs = Math.min(this.revocationMs, performance.now() + REVOCATION_DELAY_MS);
+    this.requestCredential();
   }
 
   recordWithdrawal(): void {

@@ -13,7 +13,7 @@ export function attachHls(viewer: Viewer, hls: Hls): void {
   const { loader: FallbackLoader, maxMaxBufferLength } = hls.config;
   hls.config.loader = class extends SowatchLoader {
     constructor(config: HlsConfig) {
-      super(viewer, new FallbackLoader(config));
+      super(viewer, hls, new FallbackLoader(config));
     }
   };
   if (hls.userConfig.maxMaxBufferLength === undefined) {
@@ -40,6 +40,7 @@ class SowatchLoader implements Loader<LoaderContext> {
 
   constructor(
     private readonly viewer: Viewer,
+    private readonly hls: Hls,
     private readonly fallback: Loader<LoaderContext>,
   ) {
     this.stats = fallback.stats;
@@ -64,7 +65,8 @@ class SowatchLoader implements Loader<LoaderContext> {
     const range = context.rangeEnd
       ? { offset: context.rangeStart, endOffset: context.rangeEnd }
       : {};
-    this.viewer.loadFile(context.url, { ...range, signal, onProgress: recordProgress }).then(
+    const request = { ...range, signal, media: this.hls.media, onProgress: recordProgress };
+    this.viewer.loadFile(context.url, request).then(
       (file) => {
         this.callbacks = undefined;
         if (signal.aborted) {

@@ -2,6 +2,7 @@ import type Hls from "hls.js";
 import type { Events, State, Statistics } from "./events.js";
 import { attachHls } from "./hls.js";
 import { resolveOptions, type Options } from "./options.js";
+import { attachShaka, type ShakaLibrary, type ShakaPlayer } from "./shaka.js";
 import { Viewer } from "./viewer.js";
 
 export { SowatchError, type ErrorCode } from "./errors.js";
@@ -29,6 +30,11 @@ export class Sowatch {
   /** Call it before `hls.loadSource`. Destroying `hls` closes this instance. */
   attachHls(hls: Hls): void {
     attachHls(this.viewer, hls);
+  }
+
+  /** Call it before `player.load`, and `close` when the player is destroyed. */
+  attachShaka(player: ShakaPlayer, shaka: ShakaLibrary): void {
+    attachShaka(this.viewer, player, shaka);
   }
 
   getStatistics(): Statistics {

@@ -81,7 +81,6 @@ export class PieceMemory implements AgentMemory {
   addPiece(piece: number, bytes: Bytes): void {
     const blocks = new Uint8Array(Math.ceil(bytes.length / BLOCK_BYTES)).fill(1);
     this.putEntry(piece, { bytes, blocks });
-    this.notifyReaders();
   }
 
   removePiece(piece: number): void {

@@ -12,11 +12,16 @@ const STALL_TIMEOUT_MS = 8_000;
 
 const CHECK_INTERVAL_MS = 500;
 
+/** With less in its buffer, a player gets further slots, from servers if necessary. */
+const STARVED_BUFFER_SECONDS = 1;
+
 /** One request of the player. `endOffset` is exclusive. */
 export interface ReadRequest {
   offset?: number | undefined;
   endOffset?: number | undefined;
   signal: AbortSignal;
+  /** The player's element. Its buffer shows whether a wait threatens playback. */
+  media: HTMLMediaElement | null;
   /** Gets the bytes that have been verified so far, and their total. */
   onProgress?: (byteCount: number, totalBytes: number) => void;
 }
@@ -77,7 +82,9 @@ export class TitleReader {
           if (awaitedPosition !== position) {
             awaitedPosition = position;
             tree.requestHashes(piece);
-            driver.callAgent((agent) => agent.awaitBytes(readerId, position, end));
+            driver.callAgent((agent) =>
+              agent.awaitBytes(readerId, position, end, isStarved(request.media)),
+            );
           }
           this.checkProgress(piece, startMs);
           await limitWait(memory.waitForChange(), CHECK_INTERVAL_MS);
@@ -95,4 +102,16 @@ export class TitleReader {
       throw this.transfers.fault ?? new SowatchError("unavailable", message);
     }
   }
+}
+
+/** A player that is starting or seeking is not starved: its first segment comes from a server. */
+function isStarved(media: HTMLMediaElement | null): boolean {
+  if (!media || media.seeking || media.paused || media.played.length === 0) {
+    return false;
+  }
+  const { buffered, currentTime } = media;
+  const neededSeconds = currentTime + STARVED_BUFFER_SECONDS;
+  return !Array.from({ length: buffered.length }).some(
+    (_, index) => buffered.start(index) <= neededSeconds && buffered.end(index) > neededSeconds,
+  );
 }

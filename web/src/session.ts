@@ -189,6 +189,7 @@ export class Session {
       // Ending the session calls the agent.
       onTitleWithdrawn: () => queueMicrotask(() => grant.recordWithdrawal()),
       onStaleWithdrawal: (stateVersion) => grant.recordStaleWithdrawal(Number(stateVersion)),
+      onRevoked: () => grant.recordRevocation(),
       onCredentialExpired: () => grant.requestCredential(),
       onPieceAccepted: recordPiece,
       onPieceMissed: (piece) => recordPiece(piece, true),

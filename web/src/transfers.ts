@@ -142,13 +142,16 @@ export class Transfers implements DownloadListener {
         download,
         download.offset + download.receivedBytes,
       );
-      memory.notifyReaders();
     }
     if (download.corruptOffset >= 0) {
       this.finishDownload(download, false);
       return;
     }
     if (!isReceived) {
+      // A reader that moved on before the end of the transfer would have it cancelled.
+      if (!download.isReceived) {
+        memory.notifyReaders();
+      }
       return;
     }
     const isWholePiece = this.isWholePiece(download);
@@ -167,6 +170,7 @@ export class Transfers implements DownloadListener {
     download.isPieceComplete = isVerified;
     download.isPieceStored = isStored;
     this.finishDownload(download, isVerified);
+    memory.notifyReaders();
     // The agent knows nothing of a piece whose transfer it cancelled during these checks.
     if (isStored && ![...this.downloads].some((other) => other.piece === piece)) {
       driver.callAgent((agent) => agent.addPiece(cache.titleId, piece));
@@ -217,6 +221,7 @@ export class Transfers implements DownloadListener {
   private endDownload(download: Download, outcome: Events["transfer"]["outcome"]): void {
     if (this.downloads.delete(download)) {
       download.controller.abort();
+      this.parts.memory.notifyReaders();
       this.parts.recorder.emitEvent("transfer", {
         piece: download.piece,
         source: download.source,

@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** Tells the agent which bytes the player's requests are waiting for. */
 final class BlockedReaders {
-  private record Read(long position, long endPosition) {}
+  private record Read(long position, long endPosition, boolean isStarved) {}
 
   private final ViewerAgent agent;
   private final Title title;
@@ -24,14 +24,14 @@ final class BlockedReaders {
     this.memory = memory;
   }
 
-  void awaitBytes(int readerId, long position, long endPosition, long nowMs) {
+  void awaitBytes(int readerId, long position, long endPosition, boolean isStarved, long nowMs) {
     Read previous = readsByReaderId.get(readerId);
-    var read = new Read(position, endPosition);
+    var read = new Read(position, endPosition, isStarved);
     if (previous != null && getPiece(previous) != getPiece(read)) {
       releaseReader(readerId, false, nowMs);
     }
     readsByReaderId.put(readerId, read);
-    agent.awaitBytes(position, endPosition, nowMs);
+    agent.awaitSegmentBytes(position, endPosition, isStarved, nowMs);
   }
 
   /** The reader needs its piece no longer. If {@code isAbandoned}, it has not got its bytes. */
@@ -55,7 +55,7 @@ final class BlockedReaders {
     boolean hasRenewed = false;
     for (Read read : readsByReaderId.values()) {
       if (!agent.isAwaited(getPiece(read)) && !isAvailable(read)) {
-        agent.awaitBytes(read.position, read.endPosition, nowMs);
+        agent.awaitSegmentBytes(read.position, read.endPosition, read.isStarved, nowMs);
         hasRenewed = true;
       }
     }

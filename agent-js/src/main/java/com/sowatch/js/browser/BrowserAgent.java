@@ -128,10 +128,12 @@ public final class BrowserAgent {
     return (double) bitsPerSecond;
   }
 
+  /** Tells the trackers at once. Call no method afterwards. */
   @JSExport
   public void leave() {
     gate.setSlotCount(0);
     agent.leave(readClockMs());
+    agent.poll(readClockMs());
   }
 
   /** Decodes an authenticated plaintext. Returns null if it is no message for the agent. */
@@ -160,8 +162,8 @@ public final class BrowserAgent {
   }
 
   @JSExport
-  public void awaitBytes(int readerId, double position, double endPosition) {
-    readers.awaitBytes(readerId, (long) position, (long) endPosition, readClockMs());
+  public void awaitBytes(int readerId, double position, double endPosition, boolean isStarved) {
+    readers.awaitBytes(readerId, (long) position, (long) endPosition, isStarved, readClockMs());
   }
 
   /** A reader has consumed {@code byteCount} bytes, the last of them at {@code position}. */
@@ -260,6 +262,8 @@ public final class BrowserAgent {
     }
     if (reason == RefusalReason.TITLE_WITHDRAWN) {
       host.onTitleWithdrawn();
+    } else if (refusal != null && refusal.marksRevocation() && !reply.isCatalogueStale()) {
+      host.onRevoked();
     } else if (reason == RefusalReason.NOT_GRANTED) {
       host.requestDescriptor();
     } else if (reason != RefusalReason.NOT_LEADER

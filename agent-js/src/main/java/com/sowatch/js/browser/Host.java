@@ -177,6 +177,9 @@ public interface Host extends JSObject {
   /** A stale tracker calls the title withdrawn, by the record of {@code stateVersion} or of 0. */
   void onStaleWithdrawal(String stateVersion);
 
+  /** A current tracker has refused the subject of the login as revoked. */
+  void onRevoked();
+
   void onCredentialExpired();
 
   void onPieceAccepted(int piece, boolean isLate);

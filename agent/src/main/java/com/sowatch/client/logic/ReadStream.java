@@ -27,6 +27,11 @@ final class ReadStream {
   /** Where the latest read that had to wait will stop; 0 once its reader has closed. */
   long readEndPosition;
 
+  /** Where the first read stops, if that is a start; else 0. See {@link DirectStarts}. */
+  long firstReadEndPosition;
+
+  boolean readsWholeSegments;
+
   /** The player is expected to go on in this rendition. Only {@link ReadAheadPolicy} writes it. */
   boolean isChosen;
 
@@ -63,6 +68,10 @@ final class ReadStream {
     isSuspended = false;
   }
 
+  int getFirstPiece() {
+    return (int) (startPosition / pieceBytes);
+  }
+
   /** Returns the offset of {@link #position} in its piece. */
   int getOffset() {
     return (int) (position % pieceBytes);
@@ -74,6 +83,10 @@ final class ReadStream {
       waitedPiece = piece;
       waitedMs = nowMs;
     }
+  }
+
+  void clearWaits() {
+    waitCount = 0;
   }
 
   /** Returns for how many pieces in a row the reader has been faster than its supply. */

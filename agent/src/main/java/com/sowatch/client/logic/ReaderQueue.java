@@ -32,9 +32,7 @@ final class ReaderQueue extends JobQueue {
 
   private static final int SHORT_LEAD_MS = 2 * LeaseWindow.FRAME_MS;
 
-  /**
-   * Shorter pieces need more slots on a long path, and earlier playback times mislead their probe.
-   */
+  /** Shorter pieces need more slots on a long path, and earlier times mislead their probe. */
   private static final int MIN_ADVANCED_PIECE_DURATION_MS = 2_000;
 
   /** An awaited piece queues this long behind others before it gets a slot of its own. */
@@ -120,7 +118,6 @@ final class ReaderQueue extends JobQueue {
   /** A reader is blocked at {@code position}, and will read to {@code endPosition}. */
   void awaitBytes(long position, long endPosition, long nowMs) {
     ReadStream previous = streams.findStream(position);
-    boolean isNewStream = previous == null;
     boolean isJump =
         previous == null
             || Math.abs(position - previous.position) > ReadStream.MAX_UNREPORTED_BYTES;
@@ -149,8 +146,9 @@ final class ReaderQueue extends JobQueue {
     if (isJump) {
       job.markAsAfterJump();
     }
-    if (isNewStream && job.isIdle() && nextStartMs <= nowMs + START_BURST_MS) {
+    if (previous == null && job.isIdle() && nextStartMs <= nowMs + START_BURST_MS) {
       job.markAsStartPiece();
+      stream.firstReadEndPosition = endPosition;
       nextStartMs = Math.max(nextStartMs, nowMs) + START_SPACING_MS;
     }
     job.setPlaybackTimeMs(Math.min(job.getPlaybackTimeMs(), nowMs));
@@ -223,6 +221,7 @@ final class ReaderQueue extends JobQueue {
         suspendJob(job, nowMs);
       }
     }
+    DirectStarts.markJobs(active, jobs, memory);
     selectRanges(nowMs);
     jobs.sort(URGENCY_ORDER);
     return nextMs;

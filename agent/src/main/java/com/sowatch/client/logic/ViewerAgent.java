@@ -196,6 +196,20 @@ public final class ViewerAgent {
     fetcher.getReaderQueue().awaitBytes(position, endPosition, nowMs);
   }
 
+  /**
+   * As {@link #awaitBytes}, for a web player's request for a segment. See {@link DirectStarts}.
+   *
+   * @param isStarved false if the player is only filling its buffer, which needs no further slots
+   */
+  public void awaitSegmentBytes(long position, long endPosition, boolean isStarved, long nowMs) {
+    awaitBytes(position, endPosition, nowMs);
+    ReadStream stream = fetcher.getReaderQueue().recordRead(position, nowMs);
+    stream.readsWholeSegments = true;
+    if (!isStarved) {
+      stream.clearWaits();
+    }
+  }
+
   /** Returns whether a job is fetching bytes of {@code piece} for readers. */
   public boolean isAwaited(int piece) {
     return fetcher.isAwaitedByReader(piece);

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * the viewers are SDK instances in this one, each with its own address, sockets and cache.
  */
 final class Demo {
-  private static final String TITLE_NAME = "demo";
+  static final String TITLE_NAME = "demo";
   private static final int TITLE_BYTES = 19_500_000;
   private static final int BITS_PER_SECOND = 5_000_000;
   private static final int VIEWER_COUNT = 12;
@@ -135,7 +135,7 @@ final class Demo {
     List<OpenTitle> openTitles = new ArrayList<>();
     for (int index = 0; index < VIEWER_COUNT; index++) {
       if (index == VIEWER_COUNT * 2 / 3) {
-        killLeader(cluster);
+        progress.accept(killLeader(cluster));
       }
       if (index == 2 && relayDemo != null) {
         relayedTitle = relayDemo.startViewer(recorder.addRelayedViewer());
@@ -204,11 +204,11 @@ final class Demo {
     return title;
   }
 
-  private void killLeader(LocalCluster cluster) throws IOException {
+  /** Returns a line for the progress output. */
+  static String killLeader(LocalCluster cluster) throws IOException {
     int leaderId = explainRanking(cluster.getAdminClient()).leaderId();
     cluster.getTracker(leaderId).kill();
-    progress.accept(
-        "Killed tracker " + leaderId + ", the leader of the title's shard, with SIGKILL");
+    return "Killed tracker " + leaderId + ", the leader of the title's shard, with SIGKILL";
   }
 
   private static TitleRoutes.ShardExplanation explainRanking(AdminClient admin) throws IOException {

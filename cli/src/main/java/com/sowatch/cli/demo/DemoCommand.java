@@ -26,7 +26,8 @@ import picocli.CommandLine.Spec;
         "Play a title on a local cluster, through NAT, a corrupt peer and a tracker crash.",
     footer =
         "%nThe exit status is 0 only if no piece was late, most bytes came from peers, and every"
-            + " corrupt piece was rejected and fetched again.")
+            + " corrupt piece was rejected and fetched again. With --web, it is 0 if every player"
+            + " got exact bytes, some from peers, and a corrupt transfer was rejected.")
 public final class DemoCommand implements Callable<Integer> {
   @SuppressWarnings("NullAway.Init") // Set by picocli.
   @Spec
@@ -34,6 +35,13 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Option(names = "--keep", description = "Keep the directory with the configurations and logs.")
   boolean keepsDirectory;
+
+  @Option(
+      names = "--web",
+      description =
+          "Play HLS in Chromium, through a corrupt peer and the crash of a tracker and of a web"
+              + " gateway. Needs chromium and ffmpeg, and in a checkout npm.")
+  boolean usesBrowsers;
 
   @Mixin final OutputOptions output = new OutputOptions();
 
@@ -45,7 +53,7 @@ public final class DemoCommand implements Callable<Integer> {
         line ->
             errors.printf(
                 Locale.ROOT, "%5.1f s  %s%n", (MonotonicClock.readMs() - startMs) / 1e3, line);
-    DemoReport report;
+    List<String> failures;
     try (CloseStack resources = new CloseStack()) {
       Runtime.getRuntime().addShutdownHook(new Thread(resources::close));
       Path directory = Files.createTempDirectory("sowatch-demo-");
@@ -54,21 +62,31 @@ public final class DemoCommand implements Callable<Integer> {
       } else {
         resources.<AutoCloseable>push(() -> Directories.deleteTree(directory));
       }
-      List<String> unshareCommand = HomeNetworks.findUnshareCommand();
-      if (unshareCommand == null) {
-        progress.accept(
-            "No viewer is behind NAT: that needs Linux, root or user namespaces, and the programs"
-                + " unshare, nsenter, ip and nft");
-        report = new Demo(directory, resources, null, progress).runDemo();
+      if (usesBrowsers) {
+        WebDemoReport report = new WebDemo(directory, resources, progress).runDemo();
+        output.printResult(report, report.formatSummary());
+        failures = report.listFailures();
       } else {
-        progress.accept("Most viewers are behind NAT routers, in a private network namespace");
-        report = DemoProcess.runDemo(unshareCommand, directory, resources, progress);
+        DemoReport report = runWithSdk(directory, resources, progress);
+        output.printResult(report, report.formatSummary());
+        failures = report.listFailures();
       }
     }
-    output.printResult(report, report.formatSummary());
-    report
-        .listFailures()
-        .forEach(failure -> errors.println("sowatch: the demo failed: " + failure));
-    return report.listFailures().isEmpty() ? 0 : 1;
+    failures.forEach(failure -> errors.println("sowatch: the demo failed: " + failure));
+    return failures.isEmpty() ? 0 : 1;
+  }
+
+  private static DemoReport runWithSdk(
+      Path directory, CloseStack resources, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    List<String> unshareCommand = HomeNetworks.findUnshareCommand();
+    if (unshareCommand == null) {
+      progress.accept(
+          "No viewer is behind NAT: that needs Linux, root or user namespaces, and the programs"
+              + " unshare, nsenter, ip and nft");
+      return new Demo(directory, resources, null, progress).runDemo();
+    }
+    progress.accept("Most viewers are behind NAT routers, in a private network namespace");
+    return DemoProcess.runDemo(unshareCommand, directory, resources, progress);
   }
 }

@@ -1,5 +1,6 @@
 package com.sowatch.cli.tracker;
 
+import com.sowatch.cli.demo.WebPage;
 import com.sowatch.launcher.Directories;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalDelivery;
@@ -101,11 +102,11 @@ public final class ClusterCommand {
           LocalWebGateway.createSettings(
               LocalWebGateway.startGateways(
                   cluster, InetAddress.getLoopbackAddress(), WEB_GATEWAY_COUNT));
-      printInstructions(
-          cluster,
-          LocalDelivery.start(cluster, addresses, SERVER_SLOT_COUNT, web),
-          !addresses.isEmpty());
+      LocalDelivery delivery = LocalDelivery.start(cluster, addresses, SERVER_SLOT_COUNT, web);
+      WebPage page = WebPage.start(delivery.getAccountUri());
+      printInstructions(cluster, delivery, page.getUrl(), !addresses.isEmpty());
       Shutdown.runUntilSignal(() -> {
+        page.close();
         cluster.close();
         if (keptDirectory == null) {
           Directories.deleteTree(directory);
@@ -131,7 +132,8 @@ public final class ClusterCommand {
         .orElse(Files.exists(directory.resolve("account.keys")) ? 0 : 2);
   }
 
-  private void printInstructions(LocalCluster cluster, LocalDelivery delivery, boolean hasServers)
+  private void printInstructions(
+      LocalCluster cluster, LocalDelivery delivery, URI pageUrl, boolean hasServers)
       throws IOException {
     List<URI> urls = cluster.getAdminSettings().urls();
     Path environmentFile = cluster.getDirectory().resolve("environment");
@@ -155,11 +157,13 @@ public final class ClusterCommand {
               sowatch publish %s --name movie
               sowatch watch movie
 
+            Web player:  %s (for HLS titles; open two windows to see them share)
             Status page: %s (it asks for the content of %s)
             Press Ctrl-C to stop every process.
             """,
             quoteForShell(environmentFile),
             !hasServers ? "https://cdn.example.com/movie/master.m3u8" : "movie.mp4",
+            pageUrl,
             urls.getFirst().resolve("/"),
             cluster.getCredentialFile());
   }

@@ -1,0 +1,421 @@
+import assert from "node:assert/strict";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { availableParallelism, tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, describe, it } from "node:test";
+import { launchChromium, launchFirefox } from "./support/browsers.js";
+import { encodeTitle, ROOT, startCluster } from "./support/cluster.js";
+import { startSite } from "./support/site.js";
+import { Tab } from "./support/tab.js";
+
+const TITLE_SECONDS = 120;
+
+/** A segment has 250 kB, so it spans two or three pieces. */
+const PIECE_BYTES = 150_000;
+
+/** Each case that depends on its swarm has a title of its own. */
+const PLAIN_TITLES = [
+  "firefox",
+  "chromium",
+  "corrupt",
+  "ticket",
+  "slots",
+  "gateway",
+  "solo",
+  "gone",
+];
+
+const RENDITION_OPTIONS = [
+  ..."-map 0:v -map 0:v -map 1:a -b:v:1 200k -minrate:v:1 200k -maxrate:v:1 200k".split(" "),
+  ..."-hls_segment_type fmp4 -hls_flags single_file -master_pl_name master.m3u8".split(" "),
+  ...["-var_stream_map", "v:0,agroup:a v:1,agroup:a a:0,agroup:a", "stream-%v.m3u8"],
+];
+
+/** A starved machine can make a path time out, and trackers then avoid that source for long. */
+const MAX_PAIRING_COUNT = 3;
+
+let directory, cluster, site, chromium;
+
+const locateTitle = (title) => join(directory, "titles", title);
+const formatOriginUrl = (title, file = "index.m3u8") => `${site.url}/${title}/${file}`;
+const hasPeerTransfer = (outcome) => (record) =>
+  record.listEvents("transfer").some((each) => each.source === "peer" && each.outcome === outcome);
+
+/** Opens a window with storage of its own, or else in `context`. It closes with the test. */
+async function openTab(test, context) {
+  const ownContext = context ? undefined : await chromium.createBrowserContext();
+  const page = await (context ?? ownContext).newPage({ type: "window" });
+  test.after(() => ownContext?.close());
+  return new Tab(page);
+}
+
+function startSowatch(tab, options, prepare) {
+  const allOptions = { accountUrl: cluster.accountUrl, ...options };
+  return tab.startSowatch(`${site.url}/support/player.html`, allOptions, prepare);
+}
+
+async function playTitle(test, options, { context, prepare, hlsOptions } = {}) {
+  const tab = await openTab(test, context);
+  await startSowatch(tab, options, prepare);
+  await tab.playWithHls(hlsOptions);
+  return tab;
+}
+
+/** Resolves once the tab has fetched most of the title. */
+async function startSource(test, options, settings) {
+  const hlsOptions = { maxBufferLength: TITLE_SECONDS, maxMaxBufferLength: TITLE_SECONDS };
+  const tab = await playTitle(test, options, { ...settings, hlsOptions });
+  await tab.waitFor("the title", ({ loads }) => loads.length >= TITLE_SECONDS / 4 - 2);
+  return tab;
+}
+
+/** Resolves to a source and a viewer whose record `isMet` accepts. */
+async function pairTabs(createSource, createViewer, isMet) {
+  for (let count = 1; ; count++) {
+    const source = await createSource();
+    const viewer = await createViewer();
+    const record = await viewer.waitFor("a peer", (each) => isMet(each) || each.seconds > 30);
+    if (isMet(record)) {
+      return { source, viewer, record };
+    }
+    assert.ok(count < MAX_PAIRING_COUNT, JSON.stringify(record.events));
+    await Promise.all([source.page.close(), viewer.page.close()]);
+  }
+}
+
+async function openFirefox(test) {
+  const firefox = await launchFirefox();
+  test.after(() => firefox.close());
+  return firefox;
+}
+
+before(async () => {
+  directory = await mkdtemp(join(tmpdir(), "sowatch-web-test-"));
+  const settings = { seconds: TITLE_SECONDS, kilobitsPerSecond: 500 };
+  const dashOptions = "-map 0:v -map 1:a -f dash -seg_duration 4 manifest.mpd".split(" ");
+  [cluster] = await Promise.all([
+    startCluster(join(directory, "cluster"), "--tracker-count 1 --server-count 1 --shard-count 2"),
+    ...PLAIN_TITLES.map((title, seed) => encodeTitle(locateTitle(title), { ...settings, seed })),
+    encodeTitle(locateTitle("dash"), { ...settings, seed: 20, options: dashOptions }),
+    encodeTitle(join(directory, "cdn"), { ...settings, seed: 21, options: RENDITION_OPTIONS }),
+    encodeTitle(join(directory, "changed"), { ...settings, seed: 22 }),
+  ]);
+  site = await startSite({
+    support: join(ROOT, "web/test/support"),
+    dist: join(ROOT, "web/dist"),
+    modules: join(ROOT, "web/node_modules"),
+    cdn: join(directory, "cdn"),
+    changed: join(directory, "changed"),
+    ...Object.fromEntries([...PLAIN_TITLES, "dash"].map((title) => [title, locateTitle(title)])),
+  });
+  const publish = (...parameters) =>
+    cluster.runCommand("publish", "--piece-bytes", `${PIECE_BYTES}`, ...parameters);
+  [chromium] = await Promise.all([
+    launchChromium(),
+    publish("--each", join(directory, "titles")),
+    publish(formatOriginUrl("cdn", "master.m3u8"), "--name", "cdn"),
+    publish(formatOriginUrl("changed"), "--name", "changed"),
+  ]);
+});
+
+after(async () => {
+  await Promise.all([chromium?.close(), cluster?.stop()]);
+  site?.stop();
+  await rm(directory, { recursive: true, force: true });
+});
+
+const concurrency = Math.min(8, Math.max(2, availableParallelism()));
+
+describe("the package", { concurrency }, () => {
+  it("gives Firefox the pieces of Chromium, after a start from the server", async (test) => {
+    const context = await openFirefox(test);
+    const { viewer, record } = await pairTabs(
+      () => startSource(test, { title: "chromium" }),
+      () => playTitle(test, { title: "chromium" }, { context }),
+      hasPeerTransfer("verified"),
+    );
+
+    await viewer.checkPlayback(locateTitle("chromium"));
+    for (const piece of [0, 1]) {
+      const first = record.listEvents("transfer").find((each) => each.piece === piece);
+      assert.equal(first.source, "server");
+    }
+  });
+
+  it("gives Chromium the pieces of Firefox", async (test) => {
+    const context = await openFirefox(test);
+    const { viewer } = await pairTabs(
+      () => startSource(test, { title: "firefox" }, { context }),
+      () => playTitle(test, { title: "firefox" }),
+      hasPeerTransfer("verified"),
+    );
+
+    await viewer.checkPlayback(locateTitle("firefox"));
+  });
+
+  it("rejects the bytes of a corrupt peer, and fetches them again", async (test) => {
+    const prepare = () => {
+      const { send } = RTCDataChannel.prototype;
+      RTCDataChannel.prototype.send = function (message) {
+        send.call(this, typeof message === "string" ? message : message.fill(7, 100, 110));
+      };
+    };
+    const { viewer, record } = await pairTabs(
+      () => startSource(test, { title: "corrupt" }, { prepare }),
+      () => playTitle(test, { title: "corrupt" }),
+      hasPeerTransfer("rejected"),
+    );
+
+    const { piece } = record.listEvents("transfer").find((each) => each.outcome === "rejected");
+    await viewer.waitFor(
+      "the rejected piece's segment",
+      ({ deliveredBytes }) => deliveredBytes > (piece + 2) * PIECE_BYTES,
+    );
+    await viewer.checkPlayback(locateTitle("corrupt"));
+    assert.ok(!hasPeerTransfer("verified")(await viewer.readRecord()));
+  });
+
+  it("uploads nothing for a ticket with a wrong MAC", async (test) => {
+    const prepare = () => {
+      const { send } = RTCDataChannel.prototype;
+      RTCDataChannel.prototype.send = function (text) {
+        send.call(this, text.replace(/("ticket":"[^"]{55})[^"]{8}/, "$1AAAAAAAA"));
+      };
+    };
+    const { source, viewer } = await pairTabs(
+      () => startSource(test, { title: "ticket" }),
+      () => playTitle(test, { title: "ticket", slotCount: 0 }, { prepare }),
+      hasPeerTransfer("failed"),
+    );
+
+    await viewer.checkPlayback(locateTitle("ticket"));
+    assert.equal((await source.readRecord()).uploadedBytes, 0);
+  });
+
+  it("runs no more uploads than its slots, also for repeated requests", async (test) => {
+    const prepare = () => {
+      const { send } = RTCDataChannel.prototype;
+      RTCDataChannel.prototype.send = function (text) {
+        const message = JSON.parse(text);
+        send.call(this, JSON.stringify({ ...message, id: message.id + 1e6 }));
+        send.call(this, text);
+      };
+    };
+    const { source } = await pairTabs(
+      () => startSource(test, { title: "slots", slotCount: 1 }),
+      () => playTitle(test, { title: "slots", slotCount: 0 }, { prepare }),
+      ({ peerBytes }) => peerBytes > 2 * PIECE_BYTES,
+    );
+
+    const uploads = (await source.readRecord()).listEvents("upload");
+    assert.ok(uploads.some((upload) => !upload.isComplete));
+    assert.deepEqual(new Set(uploads.map((upload) => upload.concurrentCount)), new Set([1]));
+  });
+
+  it("keeps its peer id and cache across a reload, and refetches damaged pieces", async (test) => {
+    const tab = await startSource(test, { title: "solo", slotCount: 0 });
+    const [first] = (await tab.readRecord()).listEvents("join");
+
+    await startSowatch(tab, { title: "solo", slotCount: 0 });
+    await tab.playWithHls();
+    await tab.checkPlayback(locateTitle("solo"));
+    const reloaded = await tab.readRecord();
+    assert.equal(reloaded.listEvents("join")[0].peerId, first.peerId);
+    assert.equal(reloaded.serverBytes, 0);
+
+    await tab.updateStore("pieces", (piece) => ({ ...piece, bytes: piece.bytes.fill(7, 99, 120) }));
+    await startSowatch(tab, { title: "solo", slotCount: 0 });
+    await tab.playWithHls();
+    await tab.checkPlayback(locateTitle("solo"));
+    assert.ok((await tab.readRecord()).serverBytes > 0);
+  });
+
+  it("gives a second tab another peer id", async (test) => {
+    const first = await playTitle(test, { title: "solo", slotCount: 0 });
+    await first.playFor(0.5);
+    const context = first.page.browserContext();
+    const second = await playTitle(test, { title: "solo", slotCount: 0 }, { context });
+    await second.checkPlayback(locateTitle("solo"));
+
+    const readPeerId = async (tab) => (await tab.readRecord()).listEvents("join")[0].peerId;
+    assert.notEqual(await readPeerId(first), await readPeerId(second));
+  });
+
+  it("uses no list below its stored map version, and plays from the server", async (test) => {
+    const tab = await playTitle(test, { title: "solo", slotCount: 0 });
+    await tab.waitFor("a list", (record) => record.listEvents("list").length > 0);
+    await tab.page.evaluate(() => window.sowatch.close());
+    await tab.updateStore("identity", (identity) => ({ ...identity, mapVersion: "99" }));
+
+    await startSowatch(tab, { title: "solo", slotCount: 0 });
+    await tab.playWithHls({ startPosition: 80 });
+    await tab.waitFor("pieces", ({ pieceCount, seconds }) => pieceCount >= 4 && seconds > 81);
+
+    await tab.checkPlayback(locateTitle("solo"));
+    assert.deepEqual((await tab.readRecord()).listEvents("list"), []);
+  });
+
+  it("joins again after a sleep, and under a new peer id after an eviction", async (test) => {
+    const tab = await playTitle(test, { title: "solo", slotCount: 0 });
+    const waitForJoin = async (index) =>
+      (await tab.waitFor("a join", (each) => each.listEvents("join")[index])).listEvents("join")[
+        index
+      ];
+    const first = await waitForJoin(0);
+
+    await tab.page.evaluate(() => {
+      const { now } = Date;
+      Date.now = () => now() + 600_000;
+    });
+    assert.equal((await waitForJoin(1)).peerId, first.peerId);
+
+    const devTools = await tab.page.createCDPSession();
+    await devTools.send("Storage.clearDataForOrigin", { origin: site.url, storageTypes: "all" });
+    const afterEviction = await waitForJoin(2);
+    assert.notEqual(afterEviction.peerId, first.peerId);
+    assert.equal(afterEviction.cachedPieceCount, 0);
+    await tab.seek(90);
+    await tab.checkPlayback(locateTitle("solo"));
+  });
+
+  const prepareByCause = {
+    WebRTC: () => delete window.RTCPeerConnection,
+    storage: () => Object.defineProperty(window, "indexedDB", { value: undefined }),
+  };
+  for (const [cause, prepare] of Object.entries(prepareByCause)) {
+    it(`loads from the origin without ${cause}, and else from the server`, async (test) => {
+      const url = formatOriginUrl("solo");
+      const tab = await playTitle(test, { title: "solo", url }, { prepare });
+      await tab.checkPlayback(locateTitle("solo"));
+      const { state, deliveredBytes, events } = await tab.readRecord();
+      assert.deepEqual([state, deliveredBytes, events.length], ["bypassed", 0, 1]);
+
+      await startSowatch(tab, { title: "solo" }, prepare);
+      await tab.playWithHls();
+      await tab.checkPlayback(locateTitle("solo"));
+      assert.ok((await tab.readRecord()).serverBytes > 0);
+    });
+  }
+
+  it("loads from the origin without the account service, and caches nothing", async (test) => {
+    const options = { title: "solo", url: formatOriginUrl("solo") };
+    const tab = await playTitle(test, { ...options, accountUrl: `${site.url}/status/503` });
+
+    await tab.checkPlayback(locateTitle("solo"));
+    assert.equal((await tab.readRecord()).state, "bypassed");
+    assert.equal(await tab.updateStore("pieces", (piece) => piece), 0);
+  });
+
+  it("never bypasses a refusal, even without WebRTC", async (test) => {
+    const tab = await openTab(test);
+    for (const status of [401, 403, 410]) {
+      const accountUrl = `${site.url}/status/${status}`;
+      const options = { title: "solo", url: formatOriginUrl("refused"), accountUrl };
+      await startSowatch(tab, options, prepareByCause.WebRTC);
+      await tab.waitFor("the refusal", ({ state }) => state === "refused");
+      await tab.playWithHls();
+
+      const { errors } = await tab.waitFor("an error", (record) => record.errors.length > 0);
+      assert.deepEqual(errors, [`manifestLoadError ${status}`]);
+    }
+    assert.ok(!site.requestedPaths.some((path) => path.startsWith("/refused/")));
+  });
+
+  it("stops a withdrawn title, although it is cached", async (test) => {
+    const tab = await playTitle(test, { title: "gone", url: formatOriginUrl("gone") });
+    await tab.waitFor("a piece", ({ pieceCount }) => pieceCount > 0);
+
+    await cluster.runCommand("policy", "withdraw-title", "gone");
+
+    await tab.waitFor("the refusal", ({ state }) => state === "refused");
+    const { errors } = await tab.waitFor("an error", (record) => record.errors.length > 0);
+    assert.match(errors[0], / 410$/);
+  });
+
+  it("verifies renditions and byte ranges from an origin, also after a seek", async (test) => {
+    const tab = await playTitle(test, { title: "cdn" });
+    await tab.playFor(0.5);
+    await tab.seek(70);
+
+    await tab.checkPlayback(join(directory, "cdn"));
+    const { originBytes, bypassedRequestCount } = await tab.readRecord();
+    assert.ok(originBytes > 0);
+    assert.equal(bypassedRequestCount, 0);
+  });
+
+  it("does not bypass an origin whose bytes have changed", async (test) => {
+    const segmentPath = join(directory, "changed/index0.ts");
+    await writeFile(segmentPath, (await readFile(segmentPath)).fill(7, 5_000, 5_100));
+    const tab = await openTab(test);
+    await startSowatch(tab, { title: "changed", url: formatOriginUrl("changed") });
+    await tab.waitFor("the start", ({ state }) => state === "active");
+
+    const policy = { maxTimeToFirstByteMs: 60_000, maxLoadTimeMs: 60_000, errorRetry: null };
+    await tab.playWithHls({ fragLoadPolicy: { default: policy } });
+
+    const record = await tab.waitFor("an error", ({ errors }) => errors.length > 0);
+    assert.ok(record.rejectedTransferCount > 0);
+    assert.deepEqual([record.loads, record.bypassedRequestCount], [[], 0]);
+  });
+
+  it("plays DASH in Shaka Player from a peer, and from the origin without WebRTC", async (test) => {
+    const startShaka = async (options, prepare) => {
+      const tab = await openTab(test);
+      await startSowatch(tab, { title: "dash", ...options }, prepare);
+      await tab.playWithShaka();
+      return tab;
+    };
+    const url = formatOriginUrl("dash", "manifest.mpd");
+    const bypassed = await startShaka({ url }, prepareByCause.WebRTC);
+    await bypassed.checkPlayback(locateTitle("dash"));
+    assert.equal((await bypassed.readRecord()).deliveredBytes, 0);
+    await bypassed.page.close();
+
+    const startLeader = async () => {
+      const tab = await startShaka();
+      await tab.page.$eval("video", (video) => (video.playbackRate = 8));
+      await tab.playFor(30);
+      return tab;
+    };
+    const { viewer } = await pairTabs(startLeader, startShaka, hasPeerTransfer("verified"));
+    await viewer.checkPlayback(locateTitle("dash"));
+  });
+
+  it("plays on the page of cluster up", async (test) => {
+    const { page } = await openTab(test);
+
+    await page.goto(`${cluster.pageUrl}?title=solo`, { timeout: 0 });
+
+    await page.waitForFunction(() => document.querySelector("video").currentTime > 0.5, {
+      timeout: 120_000,
+    });
+    assert.match(await page.$eval("table", (table) => table.innerText), /Peer share\s+\d+%/);
+  });
+});
+
+describe("the loss of web gateways", () => {
+  it("moves a viewer to the other one, and then to the direct path", async (test) => {
+    const tab = await playTitle(test, { title: "gateway" });
+    const waitForGateway = async (index) =>
+      (await tab.waitFor("a gateway", (each) => each.listEvents("gateway")[index])).listEvents(
+        "gateway",
+      )[index];
+    const killGateway = async ({ url }) => {
+      const config = await readFile(join(cluster.directory, "web-gateway-1.yaml"), "utf8");
+      await cluster.signalRole(`web-gateway-${config.includes(new URL(url).host) ? 1 : 2}`, 9);
+    };
+    await killGateway(await waitForGateway(0));
+
+    await tab.seek(40);
+    const { listEvents } = await tab.waitFor("a list over the other gateway", (record) => {
+      const [first, ...later] = record.listEvents("gateway");
+      const moved = later.find(({ url, isConnected }) => isConnected && url !== first.url);
+      return moved && record.listEvents("list").some(({ timeMs }) => timeMs >= moved.timeMs);
+    });
+    await killGateway(listEvents("gateway").findLast(({ isConnected }) => isConnected));
+
+    await tab.seek(90);
+    await tab.playFor(1);
+    await tab.checkPlayback(locateTitle("gateway"));
+  });
+});

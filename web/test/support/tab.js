@@ -1,0 +1,73 @@
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { waitUntil } from "./browsers.js";
+
+/** A window with player.html. */
+export class Tab {
+  constructor(page) {
+    this.page = page;
+  }
+
+  /** `prepare` runs in the page before Sowatch starts. */
+  async startSowatch(pageUrl, options, prepare = () => {}) {
+    await this.page.goto(pageUrl, { timeout: 0 });
+    await this.page.evaluate(prepare);
+    await this.page.evaluate((each) => window.createSowatch(each), options);
+  }
+
+  playWithHls(hlsOptions = {}) {
+    return this.page.evaluate((each) => window.playWithHls(each), hlsOptions);
+  }
+
+  playWithShaka() {
+    return this.page.evaluate(() => window.playWithShaka());
+  }
+
+  seek(seconds) {
+    return this.page.$eval("video", (video, each) => (video.currentTime = each), seconds);
+  }
+
+  async readRecord() {
+    const record = await this.page.evaluate(() => window.readRecord());
+    return { ...record, listEvents: (type) => record.events.filter((each) => each.type === type) };
+  }
+
+  /** Resolves to the first record that `isMet` accepts. */
+  waitFor(description, isMet) {
+    return waitUntil(
+      description,
+      async () => {
+        const record = await this.readRecord();
+        return isMet(record) && record;
+      },
+      async () => JSON.stringify({ ...(await this.readRecord()), loads: undefined }),
+    );
+  }
+
+  async playFor(seconds) {
+    const endSeconds = (await this.readRecord()).seconds + seconds;
+    return this.waitFor(
+      `playback to ${endSeconds} s`,
+      (record) => record.seconds >= endSeconds || record.errors.length > 0,
+    );
+  }
+
+  /** Checks that the page had no error, and that the player got only the bytes in `directory`. */
+  async checkPlayback(directory) {
+    const { loads, errors } = await this.playFor(0.5);
+    assert.deepEqual(errors, []);
+    assert.notEqual(loads.length, 0);
+    for (const { url, start = 0, byteLength, digest } of loads) {
+      const file = await readFile(join(directory, new URL(url).pathname.split("/").pop()));
+      const expected = createHash("sha256").update(file.subarray(start, start + byteLength));
+      assert.equal(digest, expected.digest("base64"), url);
+    }
+  }
+
+  /** Calls `change` in the page with each value of an object store, and stores what it returns. */
+  updateStore(storeName, change) {
+    return this.page.evaluate(`window.updateStore("${storeName}", ${change})`);
+  }
+}
