@@ -1,7 +1,7 @@
 # Protocol viewers
 
-**They load trackers as full viewers do, but the cost target was missed.** It was 6 cores and 5 GB for 1.9M. With [emulated transfers](#emulated-transfers), 2M viewers
-take 17 cores and 16 GB of live objects, and no run of that size has been valid. The other sections predate that, and hints.
+**One machine now drives `steady` with 2M viewers, but not `peak`, and the cost target was missed.** It was 6 cores and 5 GB for 1.9M. With [computed playback](#computed-playback),
+2M viewers take 12 cores, and 24 GB of heap after a young collection. The sections before that one describe earlier designs, most of them before hints.
 
 ## Problem
 The generator needs [15 cores for 2M full viewers](cluster-generator.md), which leaves no room for a crowd or a failover on 32. Cheaper viewers count
@@ -106,9 +106,92 @@ frame for a window, they are 6 to 8% too few in `sim`. That may also be why inst
 In the last run, a collection ran about every 15 s, and the generator's threads took 12.5 cores. With the collector's 8 and the trackers', I suspect that
 the machine is saturated during each. Repairs were 6.6% of the full viewers' exchanges and 5.3% of the others', against 1.2% in small runs; the cause is unknown.
 
+## Computed playback
+A profile of the emulator (9fb4fcece; `steady`, 60,000 viewers, 95% protocol viewers, one thread, one real tracker) had no dominant part:
+
+| Part | Share of the thread |
+|---|---|
+| Sealing, system calls, opening, and waking each millisecond | 39% |
+| The fetcher, the emulator, downloads and messages to sources | 20% |
+| Prefetching and timers, mostly for those | 15% |
+| Servers, which are three times as frequent as at 2M | 9% |
+| Lists, leases and paths; links; recorders | 8%; 5%; 4% |
+
+| Option | Cores for 2M | Second copy of | Verdict |
+|---|---|---|---|
+| Emulated transfers | 16.9, void | | Removed in 64e606c1f |
+| **No fetcher, downloads or peer packets** (64e606c1f) | **12.0**; I estimated 11 | The job queue and the choice of a source, 400 lines | Chosen |
+| Also lists and leases in flat records | 9 (estimate) | Those, and 1,000 lines | Not built |
+| Also links and recorders in flat arrays | 7 (estimate) | Those, and 4,000 lines | Not built |
+
+The flat designs save about a tenth of the thread each, and most of the collector's work. They would copy the code that decides the send rate in a fault, which is what the
+calibration must match, so I took the shortest road to a valid run first. That was enough for `steady` and not for `peak`.
+
+- `ComputedFetcher` fixes a transfer's end and result at its start. Each poll replays the transfers since the previous one, against the real `LeaseTable`. It asks for a poll only if a
+  source may fail, a range or lease ends, or the link polls and so follows piece completions.
+- `SourceConditions` has each source's rate and next fault. A session's end, a slow period and a scheduled departure are published in advance. After any other event,
+  every protocol viewer is polled within 2.2 s. That replaced a scan of all viewers in each second of an event.
+- A handshake's result follows from the two routers. `PeerConnector` still runs, so its timeouts, reminders and reports are real.
+- The generator caches each host's datagram key and pass. Their two HMACs were 3.4% of its threads at 2M. The runs below predate this, and its gain was not measured there.
+
+### Calibration of computed playback
+`zone-faults` at a scale of 0.25 on six real trackers, 64e606c1f, seed 1. The two runs shared 32 vCPUs, 35 s apart. Neither had a violation. **The reference is void**, with a lag of 129 ms at p99, and was not repeated.
+
+| | Full viewers | 80% protocol viewers |
+|---|---|---|
+| Trackers' cores | 3.62 | 3.52 |
+| Datagrams a viewer and second; in the worst 5 s | 0.1235; 0.283 | 0.1234; 0.279 |
+| Worst 5 s send rate of resident viewers | 0.257 | 0.253 |
+| Joins, audits, refreshes, repairs, heartbeats (%) | 1.31, 0.45, 40.3, 4.84, 53.1 | 1.32, 0.44, 41.1, 5.05, 52.1 |
+| Full viewers' server share; expired live sources | 14.0%; 149,435 | 13.8%; 148,254 |
+| Paced replies | 0 | 37,859, in two short periods |
+| Generator's cores; lag at p99 | 6.2; 129 ms | 3.9; 4 ms. The gate was met |
+
+In `sim`, one seed each, with no parameter tuned. Each cell has full viewers only, then the protocol viewers of a mixed run.
+
+| Workload, viewers, share | Exchanges a second | Refreshes | Repairs | Server share |
+|---|---|---|---|---|
+| `shard-sample`, 10,000, 0.95 | 0.0945, 0.0943 | 45.4, 46.0% | 1.13, 1.03% | 21.1, 20.4% |
+| `zone-faults` with 1,000 titles, 10,000, 0.9 | 0.113, 0.113 | 41.9, 42.5% | 4.67, 4.86% | 16.8, 16.9% |
+| `homes-sample`, 15,000, 0.9 | 0.143, 0.142 | 29.0, 29.7% | **1.17, 0.90%** | 11.3, 10.6% |
+| `homes` with 1,000 titles, 10,000, 0.9 | 0.143, 0.141 | 29.1, 30.1% | **1.31, 0.89%** | 12.5, 12.8% |
+| That `zone-faults` with too few servers, 6,000, 0.9 | 0.142, 0.128 | 30.6, 33.6% | **25.0, 20.3%** | 21.0, 22.3% |
+
+Reports of unreachable peers and failed paths agree within 5%. Protocol viewers report no refused transfer and miss no window, which I suspect explains the repairs in `homes`.
+With too few servers, their direct transfers still succeed, so the worst 5 s was 15% too low. In a real run of 60,000 viewers that my heap histogram stalled, their repairs were 2.1% against the full viewers' 1.5%.
+100 schedules of `fault-base` with a share of 0.7 (seeds from 910001) had no failure.
+
+### Runs with 2M viewers
+64e606c1f, six real trackers, 12 shards, 32 vCPUs of an EPYC, 95% protocol viewers, a warm-up of 240 s. These are all runs, and neither had a violation.
+
+| | `steady`, seed 1, 60 s | `peak`, seed 101, the first 340 s |
+|---|---|---|
+| Result | **Valid; the gate was met** | **Void**, and the gate was missed |
+| Generator's cores; lag at p99; longest, with the warm-up | 12.0; 27 ms; 2.9 s | 14.7; 1.7 s; 2.0 s |
+| Trackers' cores | 7.75, or 257,900 viewers a core | 9.0 |
+| List p50; p99 | 27 ms; **5.5 s** | 33 ms; 20 s |
+| Refused; late | 0.02%; 0 | 1.04%; 0.0001% |
+| Repairs of full and protocol viewers | 4.5, 4.2% | 7.7, 7.0% |
+
+`homes-peak`, and `peak` on other seeds, were not run. In `peak`, the first 30 s were profiled, the server share rose by 15 points, and 17,333 live sources expired. Trackers paced from the crowd's start
+to the end, although the busiest used under 3 cores. The tracker that restarted empty at 210 s got under 3,000 exchanges a second until the end, while two others got up to 84,000.
+Before any event, load moved between trackers and the list p99 of 5 s reached 10.6 s without a pace. I suspect such moves in `steady` too, where repairs are four times the simulator's.
+
 ## What is left
-The generator allocates about 2 GB a second at 2M, and that, not the fetcher, now decides. Clients in flat arrays would remove it, but would be a second
-copy of the link logic.
+At 2M, an exchange takes 42 µs on the generator's threads, 9.7 cores in all. The collector takes 1.2 and the checker 0.4.
+
+| Part of those threads | Share |
+|---|---|
+| System calls, and waking each millisecond | 32% |
+| Sealing and opening | 17% |
+| Prefetching | 14% |
+| Links, lists and leases; recorders | 12%; 6% |
+| `ComputedFetcher` | 11% |
+| The transfers of 100,000 full viewers | 8% |
+
+The crowd and the failover of `peak` raise the load from 225,000 to 364,000 exchanges a second, or 15 cores of those threads. The trackers take 10, and a collection 8 more for 4 s in every 19.
+I take that saturation for the cause of the lag, but had no lag by second to show it; reports now have `generator.lagging_seconds`. The generator allocates 1.6 GB a second, about half of it in the JDK's AES-GCM,
+and a protocol viewer still has about 7 KB of live objects. Flat viewers, and a cipher that allocates nothing, are the next steps.
 
 ## The simulator's heap
 Live bytes for each viewer of `homes`, from one histogram each at 40,000 viewers, without the map: 16.3 KB with compressed references, 19.7 KB without,

@@ -1,7 +1,7 @@
 # Where the time goes at full size
 
 ## Questions for separate machines
-On one machine of 32 cores, the generator of 2M viewers lags, so [no run has been valid](protocol-viewers.md#emulated-transfers). One machine also has no power loss, and no network between the trackers.
+On one machine of 32 cores, the generator of 2M viewers lags in a fault, so [only `steady` has been valid](protocol-viewers.md#runs-with-2m-viewers). One machine also has no power loss, and no network between the trackers.
 
 1. With 2M viewers on six trackers of 8 cores, an MTU of 1,500 and real delay, where do the trackers' CPU and a request's time go?
 2. Does `zone-faults` meet the gate there, with real power losses?

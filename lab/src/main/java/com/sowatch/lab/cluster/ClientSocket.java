@@ -33,10 +33,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One UDP socket for all the hosts of a group. Tokens attest each host's simulated address. Session
- * keys are derived for each exchange, so the socket keeps no state for most hosts.
- */
+/** One UDP socket for all the hosts of a group. Tokens attest each host's simulated address. */
 final class ClientSocket implements AutoCloseable {
   /** Receives authenticated messages. */
   interface MessageHandler {
@@ -53,7 +50,7 @@ final class ClientSocket implements AutoCloseable {
   private final SessionKeyDeriver deriver;
   private final PassSigner passSigner;
   private final @Nullable ContentTag contentTag;
-  private final RecentKeys recentKeys = new RecentKeys();
+  private final CredentialCache credentials;
   private final int keyId;
   private final long expiryEpochSecond;
   private final Geography geography;
@@ -67,7 +64,11 @@ final class ClientSocket implements AutoCloseable {
 
   /** Binds a socket that only the calling thread may use. */
   ClientSocket(
-      InetAddress localAddress, TrackerFleet fleet, Geography geography, MessageHandler handler)
+      InetAddress localAddress,
+      TrackerFleet fleet,
+      Geography geography,
+      int groupCount,
+      MessageHandler handler)
       throws IOException {
     this.geography = geography;
     this.handler = handler;
@@ -77,6 +78,7 @@ final class ClientSocket implements AutoCloseable {
     passSigner = keyRing.deriveAccessKeys().createSigner();
     keyId = keyRing.getActiveKeyId();
     expiryEpochSecond = Instant.now().plus(TOKEN_VALIDITY).getEpochSecond();
+    credentials = new CredentialCache(groupCount, keyId, expiryEpochSecond);
     socket = UdpSocket.bind(loop, new InetSocketAddress(localAddress, 0), UdpSocket.Capacity.LARGE);
     socket.startReceiving(this::receiveDatagram);
   }
@@ -84,10 +86,7 @@ final class ClientSocket implements AutoCloseable {
   /** Returns the datagram, in a buffer that the next call overwrites. */
   ByteBuffer sealExchange(HostIdentity sender, Exchange exchange) {
     Demand demand = exchange.demand();
-    AccessPass pass =
-        demand == null
-            ? null
-            : passSigner.signPass(sender.peerId(), demand.titleId(), contentTag, expiryEpochSecond);
+    AccessPass pass = demand == null ? null : getPass(sender.peerId(), demand.titleId());
     return codec.sealExchange(
         createCredential(sender), pass, exchange, DepartureQueue.LENGTH_MULTIPLE);
   }
@@ -149,7 +148,7 @@ final class ClientSocket implements AutoCloseable {
   private TrackerMessage openMessage(long peerId, ByteBuffer datagram) throws RejectedException {
     Set<Endpoint> addresses = otherAddresses.get(peerId);
     if (addresses == null) {
-      SessionKey key = recentKeys.findKey(peerId);
+      SessionKey key = credentials.findKey(peerId);
       if (key != null) {
         return codec.openMessage(key, datagram);
       }
@@ -166,15 +165,34 @@ final class ClientSocket implements AutoCloseable {
         deriver.deriveKey(createToken(peerId, geography.getEndpoint(peerId))), datagram);
   }
 
-  private Credential createCredential(HostIdentity sender) {
-    if (!sender.address().hasSameAddress(geography.getEndpoint(sender.peerId()))) {
-      otherAddresses.computeIfAbsent(sender.peerId(), _ -> new HashSet<>()).add(sender.address());
+  private AccessPass getPass(long peerId, int titleId) {
+    AccessPass pass = credentials.findPass(peerId, titleId);
+    if (pass == null) {
+      pass = passSigner.signPass(peerId, titleId, contentTag, expiryEpochSecond);
+      credentials.putPass(pass);
     }
+    return pass;
+  }
+
+  /** Only the key for a host's first address is cached. */
+  private Credential createCredential(HostIdentity sender) {
+    long peerId = sender.peerId();
+    Token token = createToken(peerId, sender.address());
+    if (!sender.address().hasSameAddress(geography.getEndpoint(peerId))) {
+      otherAddresses.computeIfAbsent(peerId, _ -> new HashSet<>()).add(sender.address());
+      return new Credential(token, deriveKey(token));
+    }
+    SessionKey key = credentials.findKey(peerId);
+    if (key == null) {
+      key = deriveKey(token);
+      credentials.putKey(peerId, key);
+    }
+    return new Credential(token, key);
+  }
+
+  private SessionKey deriveKey(Token token) {
     try {
-      Token token = createToken(sender.peerId(), sender.address());
-      SessionKey key = deriver.deriveKey(token);
-      recentKeys.putKey(sender.peerId(), key);
-      return new Credential(token, key);
+      return deriver.deriveKey(token);
     } catch (RejectedException e) {
       throw new IllegalStateException("the key ring lacks its active key " + keyId, e);
     }

@@ -15,11 +15,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /** Combines the results of a run's hosts, one at a time, and scores the whole. */
 public final class ResultMerger {
-  private static final int MAX_LAG_P99_MS = 100;
+  static final int MAX_LAG_P99_MS = 100;
   private static final int MAX_LAGGING_VIEWER_PERCENT = 1;
   private static final int MAX_VOID_REASON_COUNT = 20;
 
@@ -131,6 +132,13 @@ public final class ResultMerger {
     Map<String, Object> generator = new TreeMap<>();
     generator.put("lag_p99_ms", worstLagP99Ms);
     generator.put("lag_max_ms", maxLagMs);
+    long[] laggingMs = total.getSeries(Generator.LAGGING_MS);
+    generator.put(
+        "lagging_seconds",
+        IntStream.range(0, laggingMs.length)
+            .filter(second -> laggingMs[second] > 0)
+            .boxed()
+            .toList());
     generator.put("lagging_hosts", lagDescriptions.size());
     generator.put(
         "discarded_datagrams", Arrays.stream(total.getSeries(Generator.DISCARDED_DATAGRAMS)).sum());

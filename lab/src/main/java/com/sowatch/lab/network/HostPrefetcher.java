@@ -64,7 +64,8 @@ public final class HostPrefetcher {
 
   private final Prefetcher prefetcher = new Prefetcher();
   private final List<Object> viewers = new ArrayList<>();
-  private final Prefetcher.Node footprints = prefetcher.defineGraph(ViewerHost.class, "footprint");
+  private final Prefetcher.Node footprints =
+      prefetcher.defineGraph(ViewerHost.class, "footprint inventory.recentPieces.bounds");
   private final Prefetcher.Node downloadingViewers =
       prefetcher.defineGraph(ViewerHost.class, "downlink.downloads.*.transfer");
   private final Prefetcher.Node downloads = prefetcher.defineGraph(Download.class, "transfer");

@@ -23,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 public record Report(JsonNode json) {
   private static final String FORMAT = "sowatch-lab-report/1";
   private static final String PROTOCOL_VIEWER_MODEL =
-      "Protocol viewers computed their transfers from healthy sources, at a mean rate and without"
+      "Protocol viewers computed their transfers, at a mean rate and without"
           + " taking a slot. Figures of pieces and bytes are those of the full viewers.";
 
   /** Scores a run whose checks are complete. */

@@ -29,6 +29,17 @@ class ResultMergerTest {
   }
 
   @Test
+  void reportNamesTheSecondsInWhichAnyHostLagged() {
+    HostResult result = createResult(0, 1_000, 0);
+    result.measurements().getSeries(Generator.LAGGING_MS)[7] = 1;
+    var merger = new ResultMerger(createResult(1, 1, 0));
+    merger.addResult(result);
+    merger.addResult(createResult(2, 1, 0));
+
+    assertThat(merger.createReport().json().at("/generator/lagging_seconds")).hasToString("[7]");
+  }
+
+  @Test
   void laggingHostsWithOverOnePercentOfViewersVoidTheRun() {
     assertThat(mergeHosts(6).json().path("void_reasons"))
         .hasSize(2)
