@@ -19,6 +19,10 @@ public final class IsolationDetector {
   /** A member sends about every 4 s. Servers alone stay below this. */
   private static final double MIN_RATE_PER_MEMBER = 0.02;
 
+  // A new leader's clients come by way of the former one, which may be overloaded.
+  private static final int TAKEOVER_SAMPLE_COUNT = 10;
+  private static final double MIN_TAKEOVER_RATE_PER_MEMBER = MIN_RATE_PER_MEMBER / 10;
+
   /** What a tracker's recent samples show. */
   public enum ClientContact {
     ACTIVE,
@@ -26,6 +30,7 @@ public final class IsolationDetector {
     UNKNOWN
   }
 
+  private int leaderSampleCount;
   private int activeCount;
   private int silentCount;
   private long retentionMs;
@@ -57,6 +62,13 @@ public final class IsolationDetector {
           isServerActive
               || (!isActive && isServerHeard && serverContacts.contains(ServerContact.SILENT));
       isActive = isServerActive;
+    }
+    leaderSampleCount =
+        memberCount == 0 ? 0 : Math.min(leaderSampleCount, TAKEOVER_SAMPLE_COUNT) + 1;
+    if (leaderSampleCount <= TAKEOVER_SAMPLE_COUNT
+        && datagramsPerSecond > MIN_TAKEOVER_RATE_PER_MEMBER * memberCount
+        && !isActive) {
+      isMeasurable = false;
     }
     activeCount = isMeasurable && isActive ? Math.min(activeCount + 1, MIN_SAMPLE_COUNT) : 0;
     silentCount = isMeasurable && !isActive ? Math.min(silentCount + 1, MIN_SAMPLE_COUNT) : 0;

@@ -53,6 +53,22 @@ class IsolationTest extends ModelCluster {
   }
 
   @Test
+  void newLeaderWhoseClientsArriveSlowlyIsIsolatedOnlyIfThatLasts() {
+    var detector = new IsolationDetector();
+    int second = 0;
+    while (second < 30) {
+      detector.addSample(0, 0, 1_000L * second++);
+    }
+    for (double rate : new double[] {0, 0, 20, 60, 60, 60, 60, 60, 60, 60, 60, 60}) {
+      assertThat(detector.addSample(rate, 5_000, 1_000L * second++))
+          .isEqualTo(IsolationDetector.ClientContact.UNKNOWN);
+    }
+
+    assertThat(detector.addSample(60, 5_000, 1_000L * second))
+        .isEqualTo(IsolationDetector.ClientContact.ISOLATED);
+  }
+
+  @Test
   void trackerWithOnlyHttpsViewersIsJudgedByItsServers() {
     var detector = new IsolationDetector();
     detector.addSample(0, 0, List.of(ServerContact.SILENT), true, 0);
