@@ -1,5 +1,6 @@
 package com.sowatch.replication;
 
+import com.sowatch.replication.raft.CatchUpThrottle;
 import com.sowatch.replication.raft.HostContext;
 import com.sowatch.replication.raft.JraftRuntime;
 import com.sowatch.replication.raft.LogWriter;
@@ -47,7 +48,9 @@ public final class ReplicationHost implements AutoCloseable {
     ExecutorService workers =
         Executors.newCachedThreadPool(new DefaultThreadFactory("replication-worker", true));
     this.dataDirectory = dataDirectory;
-    this.context = new HostContext(settings, transport, workers, snapshotWriter, LogWriter.start());
+    this.context =
+        new HostContext(
+            settings, transport, workers, snapshotWriter, LogWriter.start(), new CatchUpThrottle());
     this.messenger = new TransportMessenger(transport, Lane.MESSENGER, messengerThreads);
     RaftRequestRouter.registerHandlers(context, replicas);
   }

@@ -1,11 +1,29 @@
 package com.sowatch.replication;
 
 import com.sowatch.replication.raft.RaftReplicas;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A leader whose record of a follower's log is out of date, with either log compacted. */
 class CatchUpTest extends ClusterFixture {
+  /** The entries stay below the threshold of a snapshot, and fill many throttled appends. */
+  @Test
+  void followerCatchesUpFromALongLogWhileTheLeaderCommits() throws Exception {
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(1);
+    cluster.moveLeadership(1);
+    cluster.waitForConvergence(1, 2, 3);
+    cluster.stopNodes(3);
+    cluster.commitEntries(9_000);
+
+    cluster.startNodes(3);
+    cluster.waitUntil("node 3 catches up", () -> cluster.getStatus(3).lastLogIndex() > 1_000);
+    cluster.commitEntries(100);
+
+    cluster.waitForConvergence(1, 2, 3);
+  }
+
   @ParameterizedTest
   @CsvSource({"1,5", "2,5", "2,1"})
   void followerCatchesUpAfterLeaderDiscardsSnapshotOffer(int compactingId, long nextIndex)

@@ -16,4 +16,5 @@ public record HostContext(
     Transport transport,
     ExecutorService workers,
     Executor snapshotWriter,
-    LogWriter logWriter) {}
+    LogWriter logWriter,
+    CatchUpThrottle catchUpThrottle) {}

@@ -137,7 +137,10 @@ public final class RaftRequestRouter {
   private CompletableFuture<byte[]> handleGetFile(int senderId, GetFileRequest request) {
     return runBlocking(() ->
         invokeJraft(done -> FileService.getInstance().handleGetFile(request, done))
-            .thenApply(Message::toByteArray));
+            .thenApply(response -> {
+              host.catchUpThrottle().awaitSendTime(response.getSerializedSize());
+              return response.toByteArray();
+            }));
   }
 
   private CompletableFuture<byte[]> handleQueryState(int senderId, byte[] request) {

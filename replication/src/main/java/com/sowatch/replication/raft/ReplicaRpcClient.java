@@ -39,6 +39,7 @@ final class ReplicaRpcClient implements RpcClient {
   private final MemberClient members;
   private final VoteConfirmation votes = new VoteConfirmation();
   private final Map<Integer, FollowerTraffic> traffic = new ConcurrentHashMap<>();
+  private final Map<Integer, AppendQueue> appendQueues = new ConcurrentHashMap<>();
 
   /** JRaft sets this while the node starts, before it sends any request. */
   private volatile @Nullable ReplicatorGroup replicators;
@@ -147,12 +148,22 @@ final class ReplicaRpcClient implements RpcClient {
         };
     // The callback sends the next entries. It stays on the event loop, which saves a thread
     // wake-up for each entry, unless it may have to read them from the disk.
-    long lag = request.getCommittedIndex() - request.getPrevLogIndex();
-    sendCall(
-        new Call(call.nodeId(), follower.limitCommitRate(request), callback, call.timeout()),
-        RaftMethod.APPEND_ENTRIES,
-        Lane.LOG,
-        lag <= MAX_CACHED_LAG_ENTRIES ? Runnable::run : host.workers());
+    boolean isLagging =
+        request.getCommittedIndex() - request.getPrevLogIndex() > MAX_CACHED_LAG_ENTRIES;
+    Runnable send =
+        prepareCall(
+            new Call(call.nodeId(), follower.limitCommitRate(request), callback, call.timeout()),
+            RaftMethod.APPEND_ENTRIES,
+            Lane.LOG,
+            isLagging ? host.workers() : Runnable::run);
+    appendQueues
+        .computeIfAbsent(
+            call.nodeId(), _ -> new AppendQueue(host.catchUpThrottle(), host.workers()))
+        .submitAppend(
+            request.getData().size(),
+            isLagging,
+            send,
+            failure -> jraftCallback.complete(null, failure));
   }
 
   /** Also sends probes, which have no entries either, but empty data. */
@@ -245,6 +256,12 @@ final class ReplicaRpcClient implements RpcClient {
   }
 
   private void sendCall(Call call, RaftMethod<?> method, Lane lane, Executor responseExecutor) {
+    prepareCall(call, method, lane, responseExecutor).run();
+  }
+
+  /** Returns the action that sends {@code call}. */
+  private Runnable prepareCall(
+      Call call, RaftMethod<?> method, Lane lane, Executor responseExecutor) {
     var callback =
         new Transport.Callback() {
           @Override
@@ -265,7 +282,8 @@ final class ReplicaRpcClient implements RpcClient {
         };
     // Serialized before returning, because JRaft recycles the request's buffer after a timeout.
     byte[] bytes = members.getIncarnations().encodeMessage(call.request());
-    host.transport()
-        .sendRequest(call.nodeId(), lane, method.name(), bytes, call.timeout(), callback);
+    return () ->
+        host.transport()
+            .sendRequest(call.nodeId(), lane, method.name(), bytes, call.timeout(), callback);
   }
 }
