@@ -7,33 +7,12 @@ three times 99% of the needs must have an answer or a time to return. No leader 
 10 s after the end no reply may carry a pace. --control uses half of the capacity.
 """
 
-from pathlib import Path
-
-from harness.builds import find_java_home
-from harness.http_client import fetch_metrics
-from harness.processes import run_command
 from harness.script import IS_CONTROL, VARIANT, run_test
 from cpu import read_cpu_seconds
+from exchange_cost import attach_agent, build_agent, count_exchanges, set_exchange_cost
 from topology import create_pinned_cluster, pin_tracker, start_pinned_lab
 
 OVERLOAD_START_SECOND, OVERLOAD_END_SECOND, RECOVERY_SECOND, END_SECOND = 10, 70, 80, 90
-
-
-def build_agent():
-    tools = find_java_home() / "bin"
-    run_command(f"{tools}/javac -d agent", Path(__file__).with_name("ExchangeCostAgent.java"))
-    Path("manifest").write_text("Premain-Class: ExchangeCostAgent\n")
-    run_command(f"{tools}/jar --create --file agent.jar --manifest manifest -C agent .")
-
-
-def set_exchange_cost(tracker, microseconds):
-    Path("new-cost").write_text(str(round(microseconds)))
-    Path("new-cost").replace(f"{tracker.name}-cost")
-
-
-def count_exchanges(tracker):
-    metrics = fetch_metrics(f"{tracker.url}/metrics")
-    return sum(value for name, value in metrics.items() if "exchanges_total" in name)
 
 
 def count_elections(trackers):
@@ -47,9 +26,7 @@ def check_overload():
     trackers = list(cluster.trackers.values())
     for tracker, core in zip(trackers, cores):
         pin_tracker(tracker, [core])
-        set_exchange_cost(tracker, 0)
-        cost_file = Path.cwd() / f"{tracker.name}-cost"
-        tracker.java_options += f" -javaagent:{Path.cwd()}/agent.jar={cost_file}"
+        attach_agent(tracker)
     cluster.found_cluster()
     lab = start_pinned_lab(
         cluster, f"warm_up: 70s\nduration: {END_SECOND}s\nviewers: {{count: 20000}}\n", heap="2g"

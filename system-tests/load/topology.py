@@ -45,7 +45,7 @@ def start_lab(cluster, scenario_text, heap, *options, thread_count=2):
     )
 
 
-def create_pinned_cluster(heap, **options):
+def create_pinned_cluster(heap, shard_count=3, **options):
     """Configures trackers on the upper half of the cores, and moves the test to the lower half.
 
     Returns the cluster and its cores.
@@ -57,7 +57,7 @@ def create_pinned_cluster(heap, **options):
     java_options = (
         f"-Xms{heap} -Xmx{heap} -XX:+AlwaysPreTouch -XX:+UseG1GC -XX:ActiveProcessorCount=2"
     )
-    cluster = Cluster(java_options={"tracker": java_options}, shard_count=3, **options)
+    cluster = Cluster(java_options={"tracker": java_options}, shard_count=shard_count, **options)
     for tracker in cluster.add_trackers(3):
         pin_tracker(tracker, cores[generator_core_count:])
     return cluster, cores[generator_core_count:]
