@@ -63,7 +63,7 @@ def check_playback():
     Path("token").unlink()
     for offset in range(0, len(content), PIECE_BYTES):
         status, body = viewer.read_range(offset, 1_000, timeout_s=10)
-        if body != content[offset : offset + 1_000]:
+        if body != content[offset:][:1_000]:
             return False, f"status {status} at offset {offset} in the outage"
         time.sleep(OUTAGE_SECONDS * PIECE_BYTES / len(content))
     require_condition(viewer.is_running(), "the viewer exited")
