@@ -96,12 +96,14 @@ class OverloadTest {
     assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
   }
 
+  /** One kind can stay below the limit by chance, so the bug is fixed only once both do. */
   @ExpectedFailure("limit-probe")
-  @ParameterizedTest
-  @EnumSource
-  void probeOfAPacketLimitPostponesFewExchanges(ViewerKind kind) throws IOException {
-    assertReturnTimesAreHardlyUsedOncePaced(
-        runScenario("packet_limit: 0.333", "", kind.pollingShare, 10 * kind.stepSeconds), kind);
+  @Test
+  void probeOfAPacketLimitPostponesFewExchanges() throws IOException {
+    for (ViewerKind kind : ViewerKind.values()) {
+      assertReturnTimesAreHardlyUsedOncePaced(
+          runScenario("packet_limit: 0.333", "", kind.pollingShare, 10 * kind.stepSeconds), kind);
+    }
   }
 
   private static void assertReturnTimesAreHardlyUsedOncePaced(Measurements run, ViewerKind kind) {
