@@ -28,16 +28,12 @@ final class TransferPacer {
   /** A swap only prepares for a later failure, so it waits this long after any node's overload. */
   static final int SWAP_DELAY_MS = 120_000;
 
-  /** A shard that overloads its next leader too would overload any, so it stays there this long. */
-  static final int LOAD_MOVE_INTERVAL_MS = 300_000;
-
   private static final int MIN_LARGE_MEMBER_COUNT = 100;
 
   /** By group id, the term of the last leader that was seen or that a transfer will produce. */
   private final Map<String, Long> expectedTerms = new HashMap<>();
 
   private final Map<Integer, Long> crowdEndMsByNodeId = new HashMap<>();
-  private final Map<String, Long> nextLoadMoveMsByGroupId = new HashMap<>();
   private Set<Integer> reportingIds = Set.of();
   private long lastChangeMs = Long.MIN_VALUE;
   private long nextTransferMs = Long.MIN_VALUE;
@@ -55,7 +51,6 @@ final class TransferPacer {
       ReplicaStatus leader = view.findLeader(group);
       if (leader != null && leader.term() > expectedTerms.getOrDefault(group.groupId(), 0L)) {
         expectedTerms.put(group.groupId(), leader.term());
-        nextLoadMoveMsByGroupId.remove(group.groupId());
         isChanged = true;
       }
     }
@@ -85,18 +80,10 @@ final class TransferPacer {
     for (Map<Placement, Integer> move : LeaderPlanner.planMoves(view)) {
       boolean isFutile =
           move.equals(loadMove)
-              && move.entrySet().stream()
-                  .anyMatch(each ->
-                      nowMs < crowdEndMsByNodeId.getOrDefault(each.getValue(), nowMs)
-                          || nowMs
-                              < nextLoadMoveMsByGroupId.getOrDefault(
-                                  each.getKey().groupId(), nowMs));
+              && move.values().stream()
+                  .anyMatch(targetId -> nowMs < crowdEndMsByNodeId.getOrDefault(targetId, nowMs));
       if (!isFutile && tryStartMove(view, move.keySet(), shards, nowMs)) {
         transfers.putAll(move);
-        for (Placement group : move.keySet()) {
-          nextLoadMoveMsByGroupId.put(
-              group.groupId(), move.equals(loadMove) ? nowMs + LOAD_MOVE_INTERVAL_MS : nowMs);
-        }
       }
     }
     for (Placement group : transfers.keySet()) {

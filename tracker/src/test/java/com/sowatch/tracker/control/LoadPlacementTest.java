@@ -23,7 +23,6 @@ class LoadPlacementTest extends ModelCluster {
   private final Random noise = new Random(1);
   private final Map<Integer, Double> shardSizes = new HashMap<>();
   private final Map<Integer, Double> burstFactors = new HashMap<>();
-  private final Map<Integer, Double> exchangeCostFactors = new HashMap<>();
   private double shardUtilization = 0.3;
   private double maxUtilization;
   private int nowSeconds;
@@ -292,16 +291,6 @@ class LoadPlacementTest extends ModelCluster {
   }
 
   @Test
-  void shardThatOverloadsEveryLeaderMovesOnceInFiveMinutes() {
-    startCluster(3, 3);
-    exchangeCostFactors.put(0, 3.0);
-
-    assertThat(runCluster(TransferPacer.LOAD_MOVE_INTERVAL_MS / 1_000))
-        .filteredOn(group -> group.groupId().equals("shard-0"))
-        .hasSize(1);
-  }
-
-  @Test
   void briefOverloadMovesNothing() {
     startCluster(3, 6);
     slowdowns.put(1, 3.0);
@@ -389,7 +378,7 @@ class LoadPlacementTest extends ModelCluster {
         double size =
             shardSizes.getOrDefault(shardId, 1.0) * burstFactors.getOrDefault(nodeId, 1.0);
         rates.put(shardId, size * RATE * noise.nextDouble(0.95, 1.05));
-        totalSize += size * exchangeCostFactors.getOrDefault(shardId, 1.0);
+        totalSize += size;
       }
     }
     double utilization =
