@@ -56,6 +56,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Restarting a replica whose disk cannot be trusted](replication-recovery.md)
 - [CPU for each committed entry](replication-speed.md)
 - [One sync for a tracker, and few wake-ups](group-commit.md)
+- [The control plane of 30 trackers, and moves after a failure](large-clusters.md)
 - [Races in a follower's catch-up](catch-up-races.md)
 - [The control plane](control-plane.md)
 - [Founding a cluster explicitly](explicit-founding.md)

@@ -88,6 +88,22 @@ Each commit then waits for two particular disks instead of any two of three. Bus
 
 The remaining lever is `batch_interval_ms`, which trades against the list's p99.
 
+### On real trackers
+Six trackers with 12 shards and 16,000 viewers, so that nearly every tick of 20 ms has an entry. One run each on three shared cores, before and after the cuts of [control requests](large-clusters.md).
+
+| Threads | Cores before | After | Where it goes |
+|---|---|---|---|
+| Event loops | 0.30 | 0.27 | Sockets 22%, waiting and waking 15%, TLS 17%, JRaft's handlers 16%, and Netty's pipeline |
+| Log | 0.13 | 0.11 | The sync 28%, the two writes 15%, acknowledgements 12% |
+| Applying | 0.04 | 0.03 | Mostly wake-ups at this size |
+| Raft's timers | 0.05 | 0.05 | |
+| Control requests and the reconciler | 0.08 | 0.06 | A quarter fewer wake-ups |
+
+The log's code did not change and it fell too, so the gain is within the noise. **What stands in the way** is four TLS messages and three syncs for each entry: no single step is worth more than 0.04 cores.
+Fewer entries are the lever, and [a longer interval](serving-time.md) now applies under a moderate load. Giving a tracker's shards the same followers would halve the messages, and would put a failover on two trackers. It was not built.
+
+With 2M viewers, applying took 0.36 cores, over half of it in the prefetch. Short loops took a record from 345 to 295 ns in a loop over six tables of 480,000 records, in three alternating runs. Touching a cell's second cache line too gained nothing.
+
 ## Idle trackers
 Six idle trackers with 12 shards took 0.37 cores after this change, about 0.15 of it heartbeats. No control thread took more than 0.03. The map's tasks now wake at a change of the control table instead of polling it up to 50 times a second, and control requests skip one thread.
 That removed a tenth of the wake-ups, 5,600 to 5,000 a second, but the CPU was 0.37 cores again (one run each, on a busy machine).

@@ -32,4 +32,6 @@ The large runs were not repeated. A survivor at its network's limit is a matter 
 **Later changes.** Leaders now refuse only from 2 s of late commits, and clients keep a leader that a hint has named ([leader-attribution.md](../leader-attribution.md)). The run above then expired 3 or 4 sources instead of about 200.
 Two filters that skewed the successors are gone ([capacity-rule.md](../capacity-rule.md)). Neither was tried at a large size.
 
+`load/restart_at_half_load` and its variant are expected failures too: see [large-clusters.md](../large-clusters.md#restarts-and-a-kill-at-half-load).
+
 **Test.** `OverloadTest.successorWithLateCommitsExpiresNoSource`, an expected failure. `successorWithLateCommitsLeavesNoViewerWithoutASource` checks the promises in that run, which the expected failure would mask.
