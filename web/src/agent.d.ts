@@ -118,7 +118,7 @@ declare module "sowatch-agent" {
   export interface Agent {
     poll(): number;
     applyDescriptor(descriptor: AgentDescriptor): void;
-    setSharing(canConnect: boolean, slotCount: number): void;
+    setSharing(usesPeers: boolean, slotCount: number, quotaBytes: number): void;
     setUplinkRate(uplinkBitsPerSecond: number, maxSlotCount: number): number;
     leave(): void;
     decodeMessage(plaintext: Int8Array): MessageHandle | null;

@@ -1,13 +1,13 @@
 import type Hls from "hls.js";
 import type { Events, State, Statistics } from "./events.js";
 import { attachHls } from "./hls.js";
-import { resolveOptions, type Options } from "./options.js";
+import { checkSharingMode, resolveOptions, type Options, type SharingMode } from "./options.js";
 import { attachShaka, type ShakaLibrary, type ShakaPlayer } from "./shaka.js";
 import { Viewer } from "./viewer.js";
 
 export { SowatchError, type ErrorCode } from "./errors.js";
 export type { Events, SourceKind, State, Statistics } from "./events.js";
-export type { Options } from "./options.js";
+export type { Options, SharingMode } from "./options.js";
 
 /** Plays one title with the help of peers, and serves them the cache. */
 export class Sowatch {
@@ -46,9 +46,10 @@ export class Sowatch {
     return this.viewer.recorder.addListener(type, listener);
   }
 
-  /** Turning uploads off also ends those that are running. */
-  setUploadsEnabled(isEnabled: boolean): void {
-    this.viewer.setUploadsEnabled(isEnabled);
+  /** Any mode but `full` also ends the running uploads. */
+  setSharing(mode: SharingMode): void {
+    checkSharingMode(mode);
+    this.viewer.setSharing(mode);
   }
 
   /** Leaves the swarm. The cache stays for the next page. */

@@ -1,3 +1,8 @@
+const SHARING_MODES = ["off", "download-only", "full"] as const;
+
+/** With `off`, the viewer opens no WebRTC connection, and no peer learns its address. */
+export type SharingMode = (typeof SHARING_MODES)[number];
+
 export interface Options {
   /** The account service, such as `https://account.example.com`. */
   accountUrl: string;
@@ -13,6 +18,10 @@ export interface Options {
    * with `isRejected` if the service has rejected the previous result.
    */
   getToken?: (isRejected: boolean) => string | Promise<string>;
+  /** Default: `full`. */
+  sharing?: SharingMode;
+  /** No upload starts once this instance has sent so many bytes. Default: no limit. */
+  uploadQuotaBytes?: number;
   /** Concurrent uploads, each of which promises 8 Mbit/s. 0 never uploads. Default: 2. */
   slotCount?: number;
   /** If known. Above 8 Mbit/s a slot, uploads are faster and each slot fits more viewers. */
@@ -22,13 +31,21 @@ export interface Options {
 }
 
 export type Settings = Options &
-  Required<Pick<Options, "slotCount" | "uplinkBitsPerSecond" | "cacheBytes">>;
+  Required<
+    Pick<
+      Options,
+      "sharing" | "uploadQuotaBytes" | "slotCount" | "uplinkBitsPerSecond" | "cacheBytes"
+    >
+  >;
 
 const MAX_SLOT_COUNT = 16;
 
 /** Adds the defaults, and throws for an invalid option. */
 export function resolveOptions(options: Options): Settings {
   const { slotCount = 2, uplinkBitsPerSecond = 0, cacheBytes = 500_000_000 } = options;
+  const { sharing = "full", uploadQuotaBytes = Number.MAX_SAFE_INTEGER } = options;
+  checkSharingMode(sharing);
+  checkInteger("uploadQuotaBytes", uploadQuotaBytes, 0, Number.MAX_SAFE_INTEGER);
   checkText("accountUrl", options.accountUrl);
   checkText("title", options.title);
   checkInteger("slotCount", slotCount, 0, MAX_SLOT_COUNT);
@@ -38,10 +55,18 @@ export function resolveOptions(options: Options): Settings {
     ...options,
     accountUrl: new URL(options.accountUrl.replace(/\/?$/, "/"), document.baseURI).href,
     url: options.url === undefined ? undefined : new URL(options.url, document.baseURI).href,
+    sharing,
+    uploadQuotaBytes,
     slotCount,
     uplinkBitsPerSecond,
     cacheBytes,
   };
+}
+
+export function checkSharingMode(mode: SharingMode): void {
+  if (!SHARING_MODES.includes(mode)) {
+    throw new RangeError(`sharing is ${mode}; expected one of ${SHARING_MODES.join(", ")}`);
+  }
 }
 
 function checkText(name: string, value: unknown): void {

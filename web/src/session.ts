@@ -44,9 +44,10 @@ export class Session {
   private readonly uploader: Uploader;
   private readonly gateway: GatewayLink;
   private greeting: Greeting = { address: "", stun_urls: [] };
-  private canConnect = hasWebRtc();
-  private isClassified = false;
-  private isUploadEnabled = true;
+  private classifiedAddress = "";
+
+  /** Whether the NAT lets peers connect; undefined until it is classified. */
+  private canConnect: boolean | undefined;
 
   /** Keeps the messages in order while one waits for its map version to be stored. */
   private receiving = Promise.resolve();
@@ -69,11 +70,12 @@ export class Session {
     this.cache = cache;
     this.transfers = new Transfers(transferParts);
     this.reader = new TitleReader(transferParts, this.transfers, lifetime.signal);
-    this.uploader = new Uploader(grant, cache, driver, recorder);
+    this.uploader = new Uploader(grant, cache, driver, recorder, () => this.updateSharing());
     this.gateway = new GatewayLink(webSettings.gateway_urls, {
       onConnected: (url, greeting) => {
         recorder.emitEvent("gateway", { url, isConnected: true });
-        void this.applyGreeting(greeting);
+        this.greeting = greeting;
+        this.updateSharing();
       },
       onDisconnected: (url) => recorder.emitEvent("gateway", { url, isConnected: false }),
       onDatagram: (datagram) => {
@@ -118,9 +120,27 @@ export class Session {
     return session;
   }
 
-  setUploadsEnabled(isEnabled: boolean): void {
-    this.isUploadEnabled = isEnabled;
-    this.updateSharing();
+  /** Call when the sharing mode has changed. */
+  updateSharing(): void {
+    const { settings, profile, recorder } = this.parts;
+    const usesPeers = settings.sharing !== "off" && hasWebRtc();
+    if (usesPeers && this.greeting.address !== this.classifiedAddress) {
+      this.classifiedAddress = this.greeting.address;
+      void this.classifyNat(this.greeting);
+    }
+    const isOffering =
+      settings.sharing === "full" && this.canConnect === true && profile.hasStorage;
+    if (settings.sharing !== "full") {
+      this.uploader.closeConnections();
+    }
+    const quotaBytes = Math.max(0, settings.uploadQuotaBytes - recorder.statistics.uploadedBytes);
+    this.driver.callAgent((agent) =>
+      agent.setSharing(
+        usesPeers && this.canConnect !== false,
+        isOffering ? settings.slotCount : 0,
+        quotaBytes,
+      ),
+    );
   }
 
   private startAgent(): void {
@@ -216,29 +236,20 @@ export class Session {
     this.driver.callAgent((agent) => agent.onMessage(message));
   }
 
-  /** Classifies the NAT for each new address, and again while no peer can be reached. */
-  private async applyGreeting(greeting: Greeting): Promise<void> {
-    const { address } = greeting;
-    const isNewAddress = address !== this.greeting.address;
-    this.greeting = greeting;
-    const isCurrent = () => this.greeting.address === address && this.parts.grant.checkValidity();
-    while (isNewAddress && hasWebRtc() && isCurrent()) {
-      this.canConnect = await canConnectToPeers(this.greeting);
-      this.isClassified = true;
+  /** A negative result may come from lost datagrams, so the test is then repeated. */
+  private async classifyNat(greeting: Greeting): Promise<void> {
+    const canConnect = await canConnectToPeers(greeting);
+    if (greeting.address === this.classifiedAddress) {
+      this.canConnect = canConnect;
       this.updateSharing();
-      if (this.canConnect) {
-        return;
-      }
-      await sleep(RECLASSIFY_INTERVAL_MS);
     }
-  }
-
-  private updateSharing(): void {
-    const { settings, profile } = this.parts;
-    const isOffering = this.isClassified && this.isUploadEnabled && profile.hasStorage;
-    this.driver.callAgent((agent) =>
-      agent.setSharing(this.canConnect, isOffering ? settings.slotCount : 0),
-    );
+    if (!canConnect) {
+      await sleep(RECLASSIFY_INTERVAL_MS);
+      if (this.parts.grant.checkValidity() && !this.canConnect) {
+        this.classifiedAddress = "";
+        this.updateSharing();
+      }
+    }
   }
 }
 

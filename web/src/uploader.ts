@@ -40,6 +40,7 @@ export class Uploader {
     private readonly cache: PieceCache,
     private readonly driver: AgentDriver,
     private readonly recorder: Recorder,
+    private readonly onUploadEnded: () => void,
   ) {}
 
   acceptOffer(offer: SignalHandle, greeting: Greeting): void {
@@ -126,6 +127,7 @@ export class Uploader {
     } finally {
       this.uploads.delete(upload);
       upload.releaseSlot();
+      this.onUploadEnded();
     }
   }
 

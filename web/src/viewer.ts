@@ -4,7 +4,7 @@ import { convertError, SowatchError } from "./errors.js";
 import { Recorder, type State } from "./events.js";
 import { Grant } from "./grant.js";
 import type { TitleFile } from "./manifest.js";
-import type { Settings } from "./options.js";
+import type { Settings, SharingMode } from "./options.js";
 import { Profile } from "./profile.js";
 import type { ReadRequest } from "./reader.js";
 import { Session } from "./session.js";
@@ -39,7 +39,6 @@ export class Viewer {
   private opening = Promise.resolve();
   private opened: { session: Session; grant: Grant } | undefined;
   private failure: SowatchError | undefined;
-  private isUploadEnabled = true;
   private startDeadlineMs = 0;
   private retryMs = 0;
   private bypassEndMs = 0;
@@ -80,9 +79,9 @@ export class Viewer {
     }
   }
 
-  setUploadsEnabled(isEnabled: boolean): void {
-    this.isUploadEnabled = isEnabled;
-    this.opened?.session.setUploadsEnabled(isEnabled);
+  setSharing(mode: SharingMode): void {
+    this.settings.sharing = mode;
+    this.opened?.session.updateSharing();
   }
 
   close(): void {
@@ -188,7 +187,6 @@ export class Viewer {
       lifetime,
     });
     lifetime.signal.throwIfAborted();
-    session.setUploadsEnabled(this.isUploadEnabled);
     this.opened = { session, grant };
     this.setState("active");
   }

@@ -20,6 +20,7 @@ const PLAIN_TITLES = [
   "corrupt",
   "ticket",
   "slots",
+  "quota",
   "gateway",
   "solo",
   "gone",
@@ -78,7 +79,8 @@ async function pairTabs(createSource, createViewer, isMet) {
     if (isMet(record)) {
       return { source, viewer, record };
     }
-    assert.ok(count < MAX_PAIRING_COUNT, JSON.stringify(record.events));
+    console.log(`Pairing ${count} has failed: ${JSON.stringify(record.events.slice(0, 20))}`);
+    assert.ok(count < MAX_PAIRING_COUNT);
     await Promise.all([source.page.close(), viewer.page.close()]);
   }
 }
@@ -210,6 +212,34 @@ describe("the package", { concurrency }, () => {
     const uploads = (await source.readRecord()).listEvents("upload");
     assert.ok(uploads.some((upload) => !upload.isComplete));
     assert.deepEqual(new Set(uploads.map((upload) => upload.concurrentCount)), new Set([1]));
+  });
+
+  it("stops uploading at its quota", async (test) => {
+    const { source, viewer } = await pairTabs(
+      () => startSource(test, { title: "quota", slotCount: 1, uploadQuotaBytes: 1 }),
+      () => playTitle(test, { title: "quota", sharing: "download-only" }),
+      ({ peerBytes }) => peerBytes > 0,
+    );
+
+    const { deliveredBytes } = await viewer.readRecord();
+    await viewer.waitFor(
+      "pieces",
+      (each) => each.deliveredBytes > deliveredBytes + 4 * PIECE_BYTES,
+    );
+    assert.equal((await source.readRecord()).listEvents("upload").length, 1);
+  });
+
+  it("creates no WebRTC connection while sharing is off", async (test) => {
+    await startSource(test, { title: "solo" });
+    const prepare = () => {
+      window.RTCPeerConnection = function () {
+        reportError(new Error("RTCPeerConnection was called"));
+      };
+    };
+    const tab = await playTitle(test, { title: "solo", sharing: "off" }, { prepare });
+
+    await tab.waitFor("a list", (record) => record.listEvents("list").length > 0);
+    await tab.checkPlayback(locateTitle("solo"));
   });
 
   it("keeps its peer id and cache across a reload, and refetches damaged pieces", async (test) => {

@@ -35,7 +35,7 @@ export function launchChromium({ flags = [], ...options } = {}) {
   });
 }
 
-export function launchFirefox(preferences = {}) {
+export function launchFirefox() {
   return puppeteer.launch({
     browser: "firefox",
     executablePath: findProgram("firefox-esr"),
@@ -44,7 +44,8 @@ export function launchFirefox(preferences = {}) {
       "media.autoplay.default": 0,
       "network.proxy.type": 0,
       "network.dns.forceResolve": "127.0.0.1",
-      ...preferences,
+      // Firefox has no loopback candidate, and its pairs by mDNS fail at times. See journal/browser.md.
+      "media.peerconnection.ice.obfuscate_host_addresses": false,
     },
   });
 }

@@ -1,6 +1,7 @@
 package com.sowatch.js.browser;
 
 import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.client.logic.SharingMode;
 import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.client.logic.ViewerSettings;
 import com.sowatch.js.PortableRandom;
@@ -108,13 +109,17 @@ public final class BrowserAgent {
     agent.delayJoin(descriptor.getJoinDelayMs(), readClockMs());
   }
 
-  /** Sets whether the browser can connect to peers, and the slots that it offers them. */
+  /**
+   * Sets whether the browser uses peers, and the slots that it offers them while it has {@code
+   * quotaBytes} left to upload.
+   */
   @JSExport
-  public void setSharing(boolean canConnect, int newSlotCount) {
-    slotCount = canConnect ? newSlotCount : 0;
-    agent.setBrowserReachability(canConnect ? Reachability.WEBRTC : Reachability.SERVERS_ONLY);
+  public void setSharing(boolean usesPeers, int newSlotCount, double quotaBytes) {
+    gate.setQuotaBytes((long) quotaBytes);
+    gate.setSlotCount(usesPeers ? newSlotCount : 0);
+    slotCount = usesPeers && !gate.isQuotaExhausted() ? newSlotCount : 0;
+    agent.setSharingMode(usesPeers ? SharingMode.FULL : SharingMode.OFF);
     agent.setSlotCount(slotCount, readClockMs());
-    gate.setSlotCount(slotCount);
   }
 
   /** Reports and returns the rate that an upload can expect. The uplink is 0 if it is unknown. */

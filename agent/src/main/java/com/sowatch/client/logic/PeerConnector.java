@@ -36,7 +36,7 @@ public final class PeerConnector {
   private static final int DIAL_TIMEOUT_MS = 2_000;
 
   /** Covers both ends' gathering, the handshakes of ICE, DTLS and SCTP, and one lost packet. */
-  private static final int WEBRTC_TIMEOUT_MS = 4_000;
+  private static final int WEBRTC_TIMEOUT_MS = 2_500;
 
   private final PathEnvironment environment;
   private Assignment assignment;

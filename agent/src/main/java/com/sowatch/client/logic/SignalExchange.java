@@ -23,7 +23,7 @@ public final class SignalExchange {
   }
 
   /** The first repetition is early, since a shard drops signals until a join's origin is proved. */
-  private static final int[] OFFER_DELAYS_MS = {0, 150, 400, 900, 1_900, 2_900};
+  private static final int[] OFFER_DELAYS_MS = {0, 150, 400, 900, 1_900};
 
   /** Longer than a viewer repeats an offer. */
   private static final int RETENTION_MS = 5_000;
