@@ -1,5 +1,7 @@
 package com.sowatch.core.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sowatch.alto.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +18,8 @@ import java.util.stream.IntStream;
 
 /**
  * Splits titles that are, or within a minute will be, a large part of a shard's load, and merges
- * them when they have cooled. Its only state is how long each title has been cool or uneven.
+ * them when they have cooled. {@link ShardBalancer} then levels the shards. The only state is
+ * recent loads.
  */
 public final class SplitPlanner {
   /** Below this size a swarm is no burden, and splitting it would cost offload. */
@@ -46,6 +49,7 @@ public final class SplitPlanner {
   /** A failover or a pause distorts the reported loads for less than this time. */
   private static final int REBALANCE_DELAY_MS = 10_000;
 
+  private final ShardBalancer balancer = new ShardBalancer();
   private final Map<Integer, Long> coolSinceMs = new HashMap<>();
   private final Map<Integer, Long> unevenSinceMs = new HashMap<>();
 
@@ -61,9 +65,8 @@ public final class SplitPlanner {
       shardSizes[load.shardId()] = load.viewerCount() + load.joinsPerSecond() * PREDICTION_SECONDS;
       totalSize += shardSizes[load.shardId()];
     }
-    double sizeLimit =
-        Math.max(
-            MIN_SPLIT_VIEWER_COUNT, MAX_SHARE_OF_SHARD * totalSize / Math.max(1, loads.size()));
+    double meanSize = totalSize / Math.max(1, loads.size());
+    double sizeLimit = Math.max(MIN_SPLIT_VIEWER_COUNT, MAX_SHARE_OF_SHARD * meanSize);
     Map<Integer, TitleSplit> splits = new TreeMap<>(routing.splits());
     Map<Integer, Double> titleSizes = new HashMap<>();
     Set<Integer> hotTitleIds = new HashSet<>();
@@ -73,9 +76,7 @@ public final class SplitPlanner {
         titleSizes.merge(title.titleId(), size, Double::sum);
         if (size > sizeLimit && loads.size() > 1) {
           hotTitleIds.add(title.titleId());
-          var whole =
-              new TitleSplit(
-                  List.of(new TitleSplit.Partition(0, routing.findHomeShard(title.titleId()))));
+          var whole = TitleSplit.createWhole(routing.findHomeShard(title.titleId()));
           TitleSplit split =
               dividePartitions(
                   splits.getOrDefault(title.titleId(), whole),
@@ -110,12 +111,15 @@ public final class SplitPlanner {
 
     coolSinceMs.keySet().retainAll(splits.keySet());
     for (int titleId : routing.splits().keySet()) {
-      if (loads.size() < shardCount || titleSizes.getOrDefault(titleId, 0.0) > sizeLimit / 2) {
+      boolean isWhole = requireNonNull(splits.get(titleId)).partitions().size() == 1;
+      double coolSize = isWhole ? ShardBalancer.RETURN_SHARE * meanSize : sizeLimit / 2;
+      if (loads.size() < shardCount || titleSizes.getOrDefault(titleId, 0.0) > coolSize) {
         coolSinceMs.remove(titleId);
       } else if (nowMs - coolSinceMs.computeIfAbsent(titleId, _ -> nowMs) >= MERGE_DELAY_MS) {
         splits.remove(titleId);
       }
     }
+    balancer.planMoves(routing, loads, splits, nowMs);
     return splits;
   }
 

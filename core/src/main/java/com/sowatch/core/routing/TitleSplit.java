@@ -30,6 +30,11 @@ public record TitleSplit(List<Partition> partitions) {
     }
   }
 
+  /** Returns the split that keeps all viewers together, on {@code shardId}. */
+  static TitleSplit createWhole(int shardId) {
+    return new TitleSplit(List.of(new Partition(0, shardId)));
+  }
+
   public int findShard(long localityKey) {
     int index = partitions.size() - 1;
     while (partitions.get(index).firstKey() > localityKey) {

@@ -17,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,13 +55,14 @@ public record Layout(
   }
 
   /**
-   * Orders the nodes that could join {@code memberIds} in a group: by the members in their zone, by
-   * replica count, then by the shards that they share with those members, so that many nodes share
-   * the load of a failover.
+   * Orders the nodes that could join {@code memberIds} in {@code group}: by the members in their
+   * zone, by replica count, by the shards on the group's serving thread, then by the shards that
+   * they share with those members, so that many nodes share the load of a failover.
    */
-  Comparator<Integer> createHostComparator(List<Integer> memberIds) {
+  Comparator<Integer> createHostComparator(Placement group, List<Integer> memberIds) {
     return Comparator.<Integer>comparingLong(id -> countZoneMembers(id, memberIds))
         .thenComparingLong(this::countShards)
+        .thenComparingLong(id -> countShardsOnThread(getNode(id), getShards().indexOf(group)))
         .thenComparingLong(id ->
             memberIds.stream().mapToLong(memberId -> countShardsOn(List.of(id, memberId))).sum());
   }
@@ -76,6 +78,14 @@ public record Layout(
   /** Returns the number of shards of which {@code nodeId} is an intended member. */
   long countShards(int nodeId) {
     return countShardsOn(List.of(nodeId));
+  }
+
+  /** {@code shardId} is -1 for the control group, which has no serving thread. */
+  private long countShardsOnThread(TrackerNode node, int shardId) {
+    return IntStream.range(0, getShards().size())
+        .filter(id -> node.getThreadIndex(id) == node.getThreadIndex(shardId))
+        .filter(id -> groups.get(id).replicaIds().contains(node.id()))
+        .count();
   }
 
   private long countShardsOn(List<Integer> nodeIds) {
@@ -223,27 +233,34 @@ public record Layout(
     return layout.withNewShards(shardCount, hostIds, replicaCount);
   }
 
+  /**
+   * Consecutive choices prefer disjoint hosts, so the shards of one serving thread are placed in a
+   * row. No election can then give one thread two shards, if there are enough nodes.
+   */
   private Layout withNewShards(int shardCount, List<Integer> hostIds, int replicaCount) {
-    Layout layout = this;
-    while (layout.getShards().size() < shardCount) {
-      layout = layout.withNewShard(hostIds, replicaCount);
+    List<Integer> newIds = IntStream.range(getShards().size(), shardCount).boxed().toList();
+    List<Placement> newGroups = new ArrayList<>(groups);
+    newIds.forEach(
+        id -> newGroups.add(id, Placement.foundGroup(DataPlane.getGroupId(id), List.of())));
+    var layout =
+        new Layout(nodes, newGroups, splits, splitPinsMs, successorIds, addition, addedShardCount);
+    Comparator<Integer> threadOrder =
+        Comparator.comparingInt(getNode(hostIds.getFirst())::getThreadIndex);
+    for (int shardId : newIds.stream().sorted(threadOrder).toList()) {
+      layout = layout.withFounders(newGroups.get(shardId), hostIds, replicaCount);
     }
     return layout;
   }
 
-  private Layout withNewShard(List<Integer> hostIds, int replicaCount) {
+  private Layout withFounders(Placement shard, List<Integer> hostIds, int replicaCount) {
     List<Integer> replicaIds = new ArrayList<>();
     while (replicaIds.size() < replicaCount) {
       replicaIds.add(
           hostIds.stream()
               .filter(id -> !replicaIds.contains(id))
-              .min(createHostComparator(replicaIds))
+              .min(createHostComparator(shard, replicaIds))
               .orElseThrow());
     }
-    int shardId = getShards().size();
-    List<Placement> newGroups = new ArrayList<>(groups);
-    newGroups.add(shardId, Placement.foundGroup(DataPlane.getGroupId(shardId), replicaIds));
-    return new Layout(
-        nodes, newGroups, splits, splitPinsMs, successorIds, addition, addedShardCount);
+    return withGroup(Placement.foundGroup(shard.groupId(), replicaIds));
   }
 }

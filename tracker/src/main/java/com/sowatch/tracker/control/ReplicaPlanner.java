@@ -163,7 +163,7 @@ final class ReplicaPlanner {
         .filter(id -> canJoin(group, id) && !group.replicaIds().contains(id))
         // A node that still runs an earlier replica of the group must delete it first.
         .filter(id -> view.findReplica(id, group) == null)
-        .min(layout.createHostComparator(keptIds));
+        .min(layout.createHostComparator(group, keptIds));
   }
 
   private void startChange(Placement group, List<Integer> keptIds, int targetId) {

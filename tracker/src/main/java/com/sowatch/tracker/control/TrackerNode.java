@@ -39,6 +39,10 @@ public record TrackerNode(
         id, newState, zone, replicationAddress, datagramAddresses, alternateAddress, adminUrl);
   }
 
+  int getThreadIndex(int shardId) {
+    return shardId % datagramAddresses.size();
+  }
+
   Stream<DualStackEndpoint> streamDualStackEndpoints() {
     Endpoint first = alternateAddress;
     return first == null

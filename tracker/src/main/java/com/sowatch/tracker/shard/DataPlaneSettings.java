@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bindAddress serving thread i binds this port plus i; with port 0, each picks a free one
  * @param threadCount shard s is served by thread s modulo this number. An idle thread costs
- *     nothing, and a prime keeps the shards that one node leads on different threads
+ *     nothing, and placement keeps the shards of one thread on different nodes if it can
  * @param maxExchangesPerSecond a fixed admission limit of the process; if null, only saturation
  *     limits admission
  * @param batchIntervalMs a shard proposes at most one batch in this time, unless it is very busy

@@ -95,6 +95,18 @@ class ZoneTest extends ModelCluster {
     noSurvivorTakesMoreThanItsShareOfFailedNodeOrZone(6, 12, 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"6, 12", "9, 18", "12, 24", "30, 60"})
+  void noNodeHostsTwoShardsOfOneServingThread(int nodeCount, int shardCount) {
+    portCount = DataPlaneSettings.DEFAULT_THREAD_COUNT;
+
+    foundZonedCluster(nodeCount, shardCount);
+
+    assertThat(layout.createRouting(1, _ -> 0).directory().shardReplicas())
+        .flatMap(endpoints -> endpoints)
+        .doesNotHaveDuplicates();
+  }
+
   @Test
   void busiestFollowerIsNoSuccessor() {
     foundCluster(3, 3);
