@@ -33,3 +33,29 @@ A swarm that is large enough to need splitting has enough peers in every large I
 - **Split on the predicted size** (size plus 60 s of the current join rate). Waiting until a premiere is large means moving tens
   of thousands of playing viewers, each with a slot tied up in the old shard.
 - **Playing viewers move at their next refresh,** not at once: that spreads the move over 20 s.
+
+## Uneven shards at 2M viewers
+On six real trackers with 12 shards, some serving threads were 80 to 96% busy while most were at 40%, and shard 5 moved nine times. **Wrong guess: that shard 5 had a hot title.** It had about 1.05 times the mean viewers,
+and was busy on the two slowest machines and after each move. Each thread's busy time and each shard's viewers showed two other causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Shards *s* and *s* + 7 use one thread, and one tracker led both | Shards 2 and 9: 80 to 96% for 95 s before any fault, with six threads idle. After a zone's loss, 0 and 7: 70 to 81% | A tracker hosts no two shards of one thread, so no election can join them. New shards are placed in the order of their threads, and a repair prefers such a host |
+| Hashing spreads the titles just below the split limit unevenly, and partitions go where the load is low at their time | Shard 11 had 205,000 viewers, 1.39 times the mean | `ShardBalancer` moves whole titles, as splits with one partition |
+
+A cluster that was founded earlier keeps its replicas, and three trackers with over seven shards cannot avoid a shared thread. Moves for load remain their remedy.
+
+The largest shard over the mean, for a Zipf catalogue with 150,000 viewers a shard, the real planner and 2% of noise (the model of `ShardBalancerTest`):
+
+| Shards | 6 | 12 | 24 | 60 |
+|---|---|---|---|---|
+| Splits only | 1.21 | 1.17 | 1.27 | 1.32 |
+| With moves; titles moved | 1.10; 1 | 1.08; 3 | 1.09; 3 | 1.10; 6 |
+
+| Rejected on paper | Why |
+|---|---|
+| A lower split limit | Smaller swarms lose near peers for good. A moved title stays whole |
+| As many threads as shards | Each thread has a port, so operators would have to open more |
+| Avoiding shared threads by moves of leaders | Every election can undo it, and each move costs a takeover |
+
+A new leader understates its viewers by up to 40% for 20 s, so the balancer uses each shard's extremes over 30 s. That error also lowers the split limit, and can split a title that is just below it.
