@@ -59,3 +59,6 @@ The largest shard over the mean, for a Zipf catalogue with 150,000 viewers a sha
 | Avoiding shared threads by moves of leaders | Every election can undo it, and each move costs a takeover |
 
 A new leader understates its viewers by up to 40% for 20 s, so the balancer uses each shard's extremes over 30 s. That error also lowers the split limit, and can split a title that is just below it.
+
+**Cost.** Cached copies follow a moved title only at their holders' next exchange, within 4 minutes. In `sim`, with `homes` reduced to 8,000 viewers and 400 titles and the size threshold lowered, ten titles moved, with about a sixth of the viewers.
+Over those 4 minutes the delivery cost rose from 29.1 to 29.9%, and the datagrams by 3.5% (one seed). At 2M about 2.5% of the viewers move, which would be 0.1 points for some minutes; that was not run. Shards under 100,000 viewers are left alone.

@@ -19,8 +19,8 @@ final class ShardBalancer {
   private static final double MIN_MOVED_SHARE = 2 * RETURN_SHARE;
   private static final double MAX_SHARD_RATIO = 1.1;
 
-  /** A smaller shard is no burden. */
-  private static final int MIN_SHARD_VIEWER_COUNT = 20_000;
+  /** A smaller shard takes under a third of its thread, which is not worth a move. */
+  private static final int MIN_SHARD_VIEWER_COUNT = 100_000;
 
   /** A new leader understates its viewers, and a title's viewers move, for less than this time. */
   private static final int WINDOW_MS = 30_000;
