@@ -173,6 +173,31 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Traffic'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/reports/savings:
+    get:
+      summary: What viewers reported in a period. 501 without prometheus_url, and 502 if a query fails.
+      parameters:
+        - {name: by, in: query, schema: {enum: [isp, title, cohort]}}
+        - {name: period_seconds, in: query, schema: {type: integer, default: 3600}}
+        - {name: end, in: query, schema: {type: string, format: date-time}}
+        - {name: timeline, in: query, schema: {type: boolean}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/SavingsReport'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/reports/savings.csv:
+    get:
+      summary: The same report's rows and total.
+      parameters:
+        - {name: by, in: query, schema: {enum: [isp, title, cohort]}}
+        - {name: period_seconds, in: query, schema: {type: integer, default: 3600}}
+        - {name: end, in: query, schema: {type: string, format: date-time}}
+      responses:
+        '200':
+          description: OK
+          content: {text/csv: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/directory:
     get:
       summary: The datagram addresses of every shard, its leader first.
@@ -1596,6 +1621,31 @@ components:
         setup_ms: {type: integer}
         guard_ms: {type: integer}
         max_lead_seconds: {type: integer}
+    SavingsReport:
+      type: object
+      properties:
+        by: {type: string}
+        start: {type: string}
+        end: {type: string}
+        total: {$ref: '#/components/schemas/SavingsRow'}
+        rows: {type: array, items: {$ref: '#/components/schemas/SavingsRow'}}
+        gaps: {type: array, items: {type: object, properties: {start: {type: string}, end: {type: string}, cause: {type: string}}}}
+        timeline: {type: array, items: {type: object, properties: {end: {type: string}, rows: {type: array, items: {$ref: '#/components/schemas/SavingsRow'}}}}}
+    SavingsRow:
+      type: object
+      properties:
+        name: {type: string}
+        peer_bytes: {type: integer}
+        server_bytes: {type: integer}
+        origin_bytes: {type: integer}
+        offload: {type: [number, 'null']}
+        cross_isp_share: {type: [number, 'null']}
+        viewing_seconds: {type: number}
+        startup_count: {type: integer}
+        mean_startup_seconds: {type: [number, 'null']}
+        stall_count: {type: integer}
+        stall_seconds: {type: number}
+        rebuffering_share: {type: [number, 'null']}
     Usage:
       type: object
       required: [leases, failures, piece_count, late_piece_count, direct_kibibytes]
@@ -1606,6 +1656,21 @@ components:
         late_piece_count: {type: integer}
         direct_kibibytes: {type: integer}
         released_leases: {type: array, items: {$ref: '#/components/schemas/HeldLease'}}
+        viewing_reports: {type: array, maxItems: 2, items: {$ref: '#/components/schemas/ViewingReport'}}
+    ViewingReport:
+      type: object
+      required: [first_sequence, title_id, peer_kibibytes, server_kibibytes, origin_kibibytes, viewing_ms, startup_count, startup_ms, stall_count, stall_ms]
+      properties:
+        first_sequence: {$ref: '#/components/schemas/Int64'}
+        title_id: {type: integer}
+        peer_kibibytes: {type: integer}
+        server_kibibytes: {type: integer}
+        origin_kibibytes: {type: integer}
+        viewing_ms: {type: integer}
+        startup_count: {type: integer}
+        startup_ms: {type: integer}
+        stall_count: {type: integer}
+        stall_ms: {type: integer}
     HeldLease:
       type: object
       required: [lease_id, delivered_kibibytes]

@@ -53,6 +53,10 @@
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
     </dependency>
     <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-csv</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.sowatch</groupId>
       <artifactId>sowatch-test-support</artifactId>
       <scope>test</scope>

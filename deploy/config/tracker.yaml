@@ -10,6 +10,8 @@ seeds:
   3: 10.0.0.3:7401
 # Fixed when the cluster is founded: two or three for each tracker that it will have.
 shard_count: 12
+# For `sowatch report savings`: the Prometheus that runs with deploy/monitoring/prometheus.yaml.
+prometheus_url: http://10.0.0.9:9090
 datagram_address: 10.0.0.1:7400
 replication_address: 10.0.0.1:7401
 admin:

@@ -189,6 +189,18 @@
       <field id="111" name="wakeShardId" type="uint16"/>
       <field id="112" name="isCopier" type="BooleanCode"/>
     </group>
+    <group id="120" name="viewingReports">
+      <field id="121" name="firstSequence" type="int64"/>
+      <field id="122" name="titleId" type="int32"/>
+      <field id="123" name="peerKibibytes" type="int32"/>
+      <field id="124" name="serverKibibytes" type="int32"/>
+      <field id="125" name="originKibibytes" type="int32"/>
+      <field id="126" name="viewingMs" type="int32"/>
+      <field id="127" name="startupCount" type="uint8"/>
+      <field id="128" name="startupMs" type="int32"/>
+      <field id="129" name="stallCount" type="uint8"/>
+      <field id="130" name="stallMs" type="int32"/>
+    </group>
   </sbe:message>
 
   <sbe:message name="Reply" id="2">

@@ -82,6 +82,11 @@ public final class TrackerLink {
     return search.getLeader();
   }
 
+  /** Returns the sequence of the latest exchange on this link, or 0. */
+  public long getLatestSequence() {
+    return latestSequence;
+  }
+
   public int getShardId() {
     return shardId;
   }

@@ -17,6 +17,7 @@ import com.sowatch.cli.tracker.ExplainCommand;
 import com.sowatch.cli.tracker.KeysCommand;
 import com.sowatch.cli.tracker.NodeCommand;
 import com.sowatch.cli.tracker.PolicyCommand;
+import com.sowatch.cli.tracker.ReportCommand;
 import com.sowatch.cli.tracker.ShardCommand;
 import com.sowatch.cli.tracker.StatusCommand;
 import com.sowatch.cli.tracker.SubjectCommand;
@@ -68,6 +69,7 @@ public final class Main {
           TokenCommand.class,
           StatusCommand.class,
           ExplainCommand.class,
+          ReportCommand.class,
           NodeCommand.class,
           ShardCommand.class,
           BackupCommand.class,

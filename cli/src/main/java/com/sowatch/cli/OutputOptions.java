@@ -14,6 +14,10 @@ public final class OutputOptions {
   @Option(names = "--json", description = "Print the result as JSON.")
   boolean isJson;
 
+  public boolean isJson() {
+    return isJson;
+  }
+
   /** Prints {@code result} as JSON if that was asked for, else {@code text}. */
   public void printResult(Object result, String text) {
     spec.commandLine().getOut().println(isJson ? Json.toPrettyText(result) : text.stripTrailing());

@@ -3,6 +3,7 @@ package com.sowatch.core;
 import com.sowatch.alto.Topology;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.ViewingReport;
 
 /** Receives what viewers report, for metrics and traces. Called on the shard's thread. */
 public interface ShardObserver {
@@ -16,8 +17,18 @@ public interface ShardObserver {
 
   /** A source delivered bytes under an assignment. The groups are those of {@code topology}. */
   default void onDelivery(
-      Topology topology, int sourceGroup, int viewerGroup, boolean isServer, long byteCount) {}
+      Topology topology,
+      int sourceGroup,
+      int viewerGroup,
+      boolean isInCohort,
+      int titleId,
+      boolean isServer,
+      long byteCount) {}
 
   /** A viewer reported its pieces, its failures and its bytes from direct admission. */
   default void onUsage(Usage usage) {}
+
+  /** The shard has a report for the first time. {@code viewerGroup} is one of {@code topology}. */
+  default void onViewing(
+      Topology topology, int viewerGroup, boolean isInCohort, ViewingReport report) {}
 }

@@ -245,7 +245,8 @@ class ExtremeExchangeTest {
         pieceCount,
         vary(0, pieceCount),
         vary(0, Integer.MAX_VALUE),
-        isReleasing ? leases : List.of());
+        isReleasing ? leases : List.of(),
+        List.of());
   }
 
   private boolean isExtreme() {

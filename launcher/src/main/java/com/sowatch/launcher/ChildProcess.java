@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A JVM with this process's class path. It never outlives this process, even after SIGKILL. */
+/**
+ * Usually a JVM with this process's class path. It never outlives this process, even after SIGKILL.
+ */
 public final class ChildProcess implements AutoCloseable {
   private static final List<String> REQUIRED_JVM_OPTIONS =
       List.of(
@@ -60,6 +62,11 @@ public final class ChildProcess implements AutoCloseable {
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClassName));
     command.addAll(arguments);
+    return startCommand(command, logFile);
+  }
+
+  /** Starts any program, and appends its output to {@code logFile}. */
+  static ChildProcess startCommand(List<String> command, Path logFile) throws IOException {
     Process process =
         new ProcessBuilder(command)
             .redirectErrorStream(true)

@@ -125,9 +125,10 @@ public final class LocalCluster implements AutoCloseable {
    * Like {@link #start}, but keeps an earlier cluster's keys and data, and its ports if they are
    * free.
    */
-  public static LocalCluster startOrResume(Settings settings)
+  public static LocalCluster startOrResume(
+      Settings settings, IntFunction<Map<String, Object>> extraConfig)
       throws IOException, InterruptedException {
-    return startProcesses(new LocalCluster(settings, _ -> Map.of()));
+    return startProcesses(new LocalCluster(settings, extraConfig));
   }
 
   /** Returns the configuration of the first tracker of an earlier cluster, or null. */

@@ -16,7 +16,8 @@ public record Usage(
     int pieceCount,
     int latePieceCount,
     int directKibibytes,
-    @OptionalField(omitsDefault = true) List<HeldLease> releasedLeases) {
+    @OptionalField(omitsDefault = true) List<HeldLease> releasedLeases,
+    @OptionalField(omitsDefault = true) List<ViewingReport> viewingReports) {
   public static final Usage NONE = new Usage(List.of(), List.of(), 0, 0, 0);
 
   public Usage {
@@ -30,6 +31,8 @@ public record Usage(
           Integer.MAX_VALUE);
     }
     Arguments.checkRange("failure count", failures.size(), 0, Limits.MAX_FAILURE_COUNT);
+    Arguments.checkRange(
+        "viewing report count", viewingReports.size(), 0, ViewingReport.MAX_COUNT_PER_EXCHANGE);
     Arguments.checkRange("pieceCount", pieceCount, 0, 65_535);
     Arguments.checkRange("latePieceCount", latePieceCount, 0, pieceCount);
     Arguments.checkRange("directKibibytes", directKibibytes, 0, Integer.MAX_VALUE);
@@ -41,6 +44,6 @@ public record Usage(
       int pieceCount,
       int latePieceCount,
       int directKibibytes) {
-    this(leases, failures, pieceCount, latePieceCount, directKibibytes, List.of());
+    this(leases, failures, pieceCount, latePieceCount, directKibibytes, List.of(), List.of());
   }
 }

@@ -25,9 +25,11 @@ import com.sowatch.tracker.admin.MonitoringRoutes;
 import com.sowatch.tracker.admin.NodeWarnings;
 import com.sowatch.tracker.admin.OriginHealth;
 import com.sowatch.tracker.admin.PolicyRoutes;
+import com.sowatch.tracker.admin.ReportRoutes;
 import com.sowatch.tracker.admin.RevocationRoutes;
 import com.sowatch.tracker.admin.TitleRoutes;
 import com.sowatch.tracker.admin.TrafficRecorder;
+import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
@@ -43,6 +45,8 @@ import com.sowatch.tracker.metadata.MetadataRepair;
 import com.sowatch.tracker.metadata.MetadataReplicator;
 import com.sowatch.tracker.metadata.MetadataRoutes;
 import com.sowatch.tracker.metadata.MetadataStore;
+import com.sowatch.tracker.report.SavingsReports;
+import com.sowatch.tracker.report.ViewingMetrics;
 import com.sowatch.tracker.shard.DataPlane;
 import com.sowatch.tracker.shard.ExchangeHandler;
 import java.io.IOException;
@@ -126,14 +130,14 @@ public final class Tracker implements AutoCloseable {
   private void startParts() throws IOException {
     seeds.resolveSeeds();
     addPart(new RepeatingTask("seed-resolver", Duration.ofSeconds(5), seeds::resolveSeeds)).start();
-    var traffic = new TrafficRecorder();
+    TrafficRecorder traffic = startTrafficRecorder();
     DataPlane dataPlane =
         addPart(
             DataPlane.start(
                 config.nodeId(),
                 config.createDataPlaneSettings(),
                 keys.getKeyRing(),
-                _ -> traffic));
+                traffic::createObserver));
     var identity =
         ClusterIdentity.deriveFromSecrets(keys.getKeyRing().deriveSecrets(IDENTITY_PURPOSE));
     ReplicationHost host = addPart(ReplicationHost.start(createHostSettings(identity)));
@@ -177,6 +181,7 @@ public final class Tracker implements AutoCloseable {
     JoinRateRoutes.addRoutes(http, plane, dataPlane);
     RevocationRoutes.addRoutes(http, config.clusterId(), plane.getStore(), keys::getKeyRing);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
+    addReportRoutes(plane, http);
     FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane, maps::getTopology));
     var warnings = new NodeWarnings(plane, config.shardCount(), readCertificateExpiries());
     new ClusterRoutes(config.clusterId(), plane, fleet, followers, warnings, origins)
@@ -196,6 +201,21 @@ public final class Tracker implements AutoCloseable {
     startMapTasks(plane, maps);
     startKeyReload(plane, dataPlane, identity);
     logAddresses();
+  }
+
+  private TrafficRecorder startTrafficRecorder() {
+    var viewing = new ViewingMetrics(config.clusterId());
+    addPart(
+            new RepeatingTask(
+                "report-titles", ViewingMetrics.TITLE_CHOICE_INTERVAL, viewing::chooseTitles))
+        .start();
+    return new TrafficRecorder(viewing);
+  }
+
+  private void addReportRoutes(ControlPlane plane, HttpService http) {
+    var catalogue = new Catalogue(plane.getStore());
+    ReportRoutes.addRoutes(
+        http, new SavingsReports(config.prometheusUrl(), config.clusterId(), catalogue::findName));
   }
 
   private void logAddresses() {

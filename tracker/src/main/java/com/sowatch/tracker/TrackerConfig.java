@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param exchange if null, clients can use UDP only
  * @param shardCount if null, a new cluster gets {@link #DEFAULT_SHARD_COUNT}
  * @param admissionLimit in exchanges a second; if null, only saturation limits admission
+ * @param prometheusUrl has the history for savings reports; if null, there are none
  */
 public record TrackerConfig(
     @Default("sowatch") String clusterId,
@@ -52,7 +53,8 @@ public record TrackerConfig(
     @Default("" + DataPlaneSettings.DEFAULT_BATCH_INTERVAL_MS) int batchIntervalMs,
     @Default("500") int electionTimeoutMs,
     @Default("" + (HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES >> 20)) int snapshotThresholdMib,
-    @Default("120") int replacementTimeoutSeconds) {
+    @Default("120") int replacementTimeoutSeconds,
+    @Nullable URI prometheusUrl) {
   public static final String ROLE = "tracker";
   public static final int DEFAULT_SHARD_COUNT = 6;
 
@@ -157,6 +159,12 @@ public record TrackerConfig(
     }
     if (admissionLimit != null) {
       Arguments.checkRange("admissionLimit", admissionLimit, 1, Integer.MAX_VALUE);
+    }
+    if (prometheusUrl != null
+        && (prometheusUrl.getHost() == null
+            || !prometheusUrl.toString().matches("https?://[^@?#]+"))) {
+      throw new IllegalArgumentException(
+          "prometheusUrl must be http(s)://HOST:PORT, with at most a path after it");
     }
     Arguments.checkRange("batchIntervalMs", batchIntervalMs, 1, 100);
     Arguments.checkRange("snapshotThresholdMib", snapshotThresholdMib, 1, 65_536);

@@ -92,7 +92,8 @@ final class ComputedFetcher extends Fetcher {
   }
 
   void play(Title newTitle, int piece, long nowMs) {
-    stop(nowMs);
+    cancelJobs(nowMs);
+    viewing.openTitle(newTitle.id(), nowMs);
     title = newTitle;
     anchorPiece = piece;
     anchorMs = nowMs;
@@ -102,6 +103,11 @@ final class ComputedFetcher extends Fetcher {
   }
 
   void stop(long nowMs) {
+    cancelJobs(nowMs);
+    viewing.closeTitle(nowMs);
+  }
+
+  private void cancelJobs(long nowMs) {
     advanceTo(nowMs);
     while (jobCount > 0) {
       releaseLease(jobs[--jobCount], 0, nowMs);
@@ -407,6 +413,8 @@ final class ComputedFetcher extends Fetcher {
         playing, bytesPerMs, job.lease == null || job.lease.isServer(), isLinkSlow);
     pieceCount++;
     directBytes += job.lease == null ? playing.pieceBytes() : 0;
+    viewing.countBytes(job.lease, playing.pieceBytes());
+    viewing.countWait(getPlaybackTimeMs(playing, job.piece), true, timeMs);
     hasArrival = true;
   }
 

@@ -12,6 +12,7 @@ import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Usage;
 import com.sowatch.source.TrackerClient;
 import com.sowatch.source.TrackerLink;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -122,7 +123,7 @@ final class Copier {
       demand = new Demand(title.id(), nextPiece, 1, 1, mapVersion, false, true, cadence);
     }
     return new TrackerClient.Request(
-        Purpose.HEARTBEAT, demand, leases.takeUsage(shardId, Usage.NONE, nowMs));
+        Purpose.HEARTBEAT, demand, leases.takeUsage(shardId, Usage.NONE, List.of(), nowMs));
   }
 
   void onReply(Exchange exchange, long firstSentMs, Reply reply, long mapVersion, long nowMs) {

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of playback from which a {@link ListRequester} builds its exchanges. */
 abstract class Fetcher {
+  final ViewingCounter viewing = new ViewingCounter();
+
   /** See {@link JobQueue#findNextPiece}. */
   abstract int findNextPiece(long timeMs);
 

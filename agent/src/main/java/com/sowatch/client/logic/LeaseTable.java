@@ -15,6 +15,7 @@ import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.ViewingReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -469,7 +470,7 @@ final class LeaseTable implements SourceSelector {
   }
 
   /** Adds the shard's leases and failures to {@code counts}, and zeroes the delivered bytes. */
-  Usage takeUsage(int shardId, Usage counts, long nowMs) {
+  Usage takeUsage(int shardId, Usage counts, List<ViewingReport> reports, long nowMs) {
     for (int i = leases.size() - 1; i >= 0; i--) {
       if (nowMs >= leases.get(i).expiryMs) {
         disconnectLease(leases.remove(i));
@@ -488,7 +489,8 @@ final class LeaseTable implements SourceSelector {
         counts.pieceCount(),
         counts.latePieceCount(),
         counts.directKibibytes(),
-        released);
+        released,
+        reports);
   }
 
   private static List<HeldLease> takeDeliveries(

@@ -13,9 +13,11 @@ import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.ViewingReport;
 import com.sowatch.source.TrackerClient;
 import com.sowatch.source.TrackerLink;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +97,9 @@ final class ListRequester implements TrackerClient.Delegate {
 
   /** That of the latest exchange on the primary link, or 0 if it had no demand. */
   private int demandedSlotCount;
+
+  /** It gets the last report of a closed title. */
+  private int lastPrimaryShardId = -1;
 
   // What the latest list request was about, so that the same need is not asked for twice.
   private int requestedPiece = -1;
@@ -270,6 +275,7 @@ final class ListRequester implements TrackerClient.Delegate {
       }
     }
     if (isPrimary) {
+      lastPrimaryShardId = shardId;
       demandedSlotCount = demand == null ? 0 : demand.slotCount();
       isListRequestPending = purpose.isListRequest();
       if (isListRequestPending) {
@@ -280,8 +286,12 @@ final class ListRequester implements TrackerClient.Delegate {
         isListRefused = false;
       }
     }
+    List<ViewingReport> reports =
+        isPrimary || (title == null && shardId == lastPrimaryShardId)
+            ? fetcher.viewing.listReports(link, nowMs)
+            : List.of();
     return new TrackerClient.Request(
-        purpose, demand, leaseTable.takeUsage(shardId, fetcher.takeUsage(), nowMs));
+        purpose, demand, leaseTable.takeUsage(shardId, fetcher.takeUsage(), reports, nowMs));
   }
 
   private long getListNotBeforeMs() {
@@ -354,6 +364,7 @@ final class ListRequester implements TrackerClient.Delegate {
     leaseTable.paths.setTrackerRoundTrip(nowMs - firstSentMs);
     if (acknowledgement != null) {
       leaseTable.applyAcknowledgement(link.getShardId(), exchange, acknowledgement, firstSentMs);
+      fetcher.viewing.removeAcknowledged(link, exchange.usage().viewingReports());
       if (connectivity.onAcknowledged(link.getShardId(), acknowledgement, reply.paceMs(), nowMs)) {
         leaseTable.reopenIdlePaths(nowMs);
         isConnecting = true;

@@ -38,7 +38,7 @@ public final class PieceFetcher extends Fetcher {
     this.environment = environment;
     link = new LinkEstimator(slotBitsPerSecond);
     chooser = new SourceChooser(selector, directServers, link, environment);
-    runner = new TransferRunner(link, selector, directServers, usage, environment);
+    runner = new TransferRunner(link, selector, directServers, usage, viewing, environment);
   }
 
   /** Sets the servers for the direct path, best first. */
@@ -141,11 +141,32 @@ public final class PieceFetcher extends Fetcher {
     }
     runner.cancelSuspects(nowMs);
     usage.clearWaits();
+    if (newQueue == null) {
+      viewing.closeTitle(nowMs);
+    } else {
+      viewing.openTitle(newQueue.title.id(), nowMs);
+    }
     queue = newQueue;
     inventory.unpinPieces();
   }
 
+  /** Every reader that had been blocked on {@code piece} has got its bytes. */
+  void releasePiece(int piece, long nowMs) {
+    PieceJob job = findJob(piece);
+    if (job != null) {
+      countWait(job, true, nowMs);
+    }
+    getReaderQueue().releasePiece(piece, nowMs);
+  }
+
+  private void countWait(PieceJob job, boolean isServed, long nowMs) {
+    if (job.isAwaited()) {
+      viewing.countWait(job.getAwaitedMs(), isServed, nowMs);
+    }
+  }
+
   private void recordMiss(PieceJob job, long nowMs) {
+    countWait(job, false, nowMs);
     if (queue != null && job.isAwaited() && usage.countAbandonedPiece(queue, job, nowMs)) {
       environment.onPieceMissed(queue.title.id(), job.getPiece());
     }
@@ -192,6 +213,7 @@ public final class PieceFetcher extends Fetcher {
     if (!isComplete || queue == null || job == null) {
       return false;
     }
+    countWait(job, true, nowMs);
     queue.completeJob(job, nowMs);
     if (!environment.isPieceComplete(transfer)) {
       if (usage.countFinishedBlocks(job, nowMs)) {

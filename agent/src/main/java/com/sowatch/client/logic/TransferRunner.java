@@ -16,6 +16,7 @@ final class TransferRunner {
   private final SourceSelector selector;
   private final DirectServers directServers;
   private final UsageCounter usage;
+  private final ViewingCounter viewing;
   private final TransferEnvironment environment;
   private final TransferHistory history = new TransferHistory();
   private final ComparisonBudget budget = new ComparisonBudget();
@@ -28,11 +29,13 @@ final class TransferRunner {
       SourceSelector selector,
       DirectServers directServers,
       UsageCounter usage,
+      ViewingCounter viewing,
       TransferEnvironment environment) {
     this.link = link;
     this.selector = selector;
     this.directServers = directServers;
     this.usage = usage;
+    this.viewing = viewing;
     this.environment = environment;
     policy = new TransferPolicy(link, history, budget);
     suspects = new SuspectedTransfers(selector, environment);
@@ -371,7 +374,9 @@ final class TransferRunner {
 
   private void detachAttempt(PieceJob job, Attempt attempt, long nowMs) {
     endComparison(job, nowMs);
-    job.endAttempt(environment.getReceivedBytes(attempt.getTransfer()), nowMs);
+    int receivedBytes = environment.getReceivedBytes(attempt.getTransfer());
+    viewing.countBytes(attempt.getTransfer().getSource(), receivedBytes);
+    job.endAttempt(receivedBytes, nowMs);
     link.onTransferEnded(environment.getProgressBytes(attempt.getTransfer()), nowMs);
   }
 

@@ -217,7 +217,7 @@ public final class ViewerAgent {
 
   /** Every reader that had been blocked on {@code piece} has got its bytes, and has left. */
   public void releasePiece(int piece, long nowMs) {
-    fetcher.getReaderQueue().releasePiece(piece, nowMs);
+    fetcher.releasePiece(piece, nowMs);
   }
 
   /** Every reader that was blocked on {@code piece} has given up. */

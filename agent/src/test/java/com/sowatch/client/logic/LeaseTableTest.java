@@ -13,6 +13,7 @@ import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Usage;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -28,8 +29,8 @@ class LeaseTableTest {
     long expiryMs = 1_000 + Timing.LEASE_MS;
 
     assertThat(acquireSource(expiryMs - Timing.PIECE_DEADLINE_MS + 1)).isNull();
-    assertThat(table.takeUsage(0, Usage.NONE, expiryMs - 1).leases()).hasSize(1);
-    assertThat(table.takeUsage(0, Usage.NONE, expiryMs).leases()).isEmpty();
+    assertThat(table.takeUsage(0, Usage.NONE, List.of(), expiryMs - 1).leases()).hasSize(1);
+    assertThat(table.takeUsage(0, Usage.NONE, List.of(), expiryMs).leases()).isEmpty();
   }
 
   @Test
@@ -40,7 +41,7 @@ class LeaseTableTest {
     table.applyList(0, createList(1, 1), 0, 0);
 
     assertThat(acquireSource(0)).isNull();
-    assertThat(table.takeUsage(0, Usage.NONE, 0).leases()).hasSize(1);
+    assertThat(table.takeUsage(0, Usage.NONE, List.of(), 0).leases()).hasSize(1);
   }
 
   @Test
@@ -48,13 +49,13 @@ class LeaseTableTest {
     table.applyList(0, createList(1, 1), 0, 0);
     Source source = requireNonNull(acquireSource(0));
     table.applyList(0, createList(2, 1), 0, 0);
-    assertThat(table.takeUsage(0, Usage.NONE, 0).leases())
+    assertThat(table.takeUsage(0, Usage.NONE, List.of(), 0).leases())
         .extracting(HeldLease::leaseId)
         .containsExactly(1L, 2L);
 
     table.releaseSource(source, 0, 0);
 
-    assertThat(table.takeUsage(0, Usage.NONE, 0).leases())
+    assertThat(table.takeUsage(0, Usage.NONE, List.of(), 0).leases())
         .extracting(HeldLease::leaseId)
         .containsExactly(2L);
   }
@@ -66,7 +67,8 @@ class LeaseTableTest {
       IntStream.range(0, Limits.MAX_LIST_SIZE - 1).forEach(_ -> acquireSource(0));
     }
 
-    assertThat(table.takeUsage(0, Usage.NONE, 0).leases()).hasSize(Limits.MAX_HELD_LEASE_COUNT);
+    assertThat(table.takeUsage(0, Usage.NONE, List.of(), 0).leases())
+        .hasSize(Limits.MAX_HELD_LEASE_COUNT);
   }
 
   @Test

@@ -87,7 +87,12 @@ class StarvedTransferTest extends ClusterFixture {
         cluster.servers.stream().<DirectSource>map(DirectSource.Server::new).toList());
     var runner =
         new TransferRunner(
-            link, new LeaseTable(new PathTable(viewer)), servers, new UsageCounter(), viewer);
+            link,
+            new LeaseTable(new PathTable(viewer)),
+            servers,
+            new UsageCounter(),
+            new ViewingCounter(),
+            viewer);
     var title = new Title(1, 100_000_000, 250_000, 1_000);
     var queue =
         new ReaderQueue(

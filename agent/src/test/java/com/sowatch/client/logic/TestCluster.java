@@ -32,6 +32,7 @@ import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.ViewingReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -125,9 +126,17 @@ final class TestCluster {
                     Topology map,
                     int sourceGroup,
                     int viewerGroup,
+                    boolean isInCohort,
+                    int titleId,
                     boolean isServer,
                     long byteCount) {
                   deliveredBytes += byteCount;
+                }
+
+                @Override
+                public void onViewing(
+                    Topology map, int viewerGroup, boolean isInCohort, ViewingReport report) {
+                  viewingReports.add(report);
                 }
               },
               random));
@@ -196,6 +205,7 @@ final class TestCluster {
   final List<ServerAddress> servers = new ArrayList<>();
   final List<TestOrigin> origins = new ArrayList<>();
   final PromiseChecker checker = new PromiseChecker();
+  final List<ViewingReport> viewingReports = new ArrayList<>();
   long nowMs;
   long deliveredBytes;
   double lossProbability;

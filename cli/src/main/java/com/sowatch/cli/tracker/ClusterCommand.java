@@ -4,6 +4,7 @@ import com.sowatch.cli.demo.WebPage;
 import com.sowatch.launcher.Directories;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalDelivery;
+import com.sowatch.launcher.LocalPrometheus;
 import com.sowatch.launcher.LocalWebGateway;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.server.account.WebSettings;
@@ -93,7 +94,10 @@ public final class ClusterCommand {
               "sowatch: %s cluster in %s%n",
               earlier == null ? "starting a" : "resuming the", directory)
           .flush();
-      LocalCluster cluster = LocalCluster.startOrResume(settings);
+      var prometheus = new LocalPrometheus();
+      LocalCluster cluster =
+          LocalCluster.startOrResume(settings, _ -> prometheus.getTrackerConfig());
+      prometheus.start(cluster);
       List<InetAddress> addresses =
           Collections.nCopies(
               serverCount != null ? serverCount : findServerCount(directory),
@@ -107,6 +111,7 @@ public final class ClusterCommand {
       printInstructions(cluster, delivery, page.getUrl(), !addresses.isEmpty());
       Shutdown.runUntilSignal(() -> {
         page.close();
+        prometheus.close();
         cluster.close();
         if (keptDirectory == null) {
           Directories.deleteTree(directory);

@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.MetadataFile;
 import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpService;
 import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Connectivity;
@@ -27,6 +29,7 @@ import com.sowatch.protocol.Role;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.ViewingReport;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.content.Manifest;
@@ -36,6 +39,8 @@ import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.tracker.Tracker;
 import com.sowatch.tracker.TrackerConfig;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,7 +97,11 @@ class OpenApiTest {
             directory.resolve("tracker.yaml"),
             TrackerConfig.ROLE,
             TrackerConfig.class,
-            Map.of("SOWATCH_TRACKER_EXCHANGE_ADDRESS", address.toString()));
+            Map.of(
+                "SOWATCH_TRACKER_EXCHANGE_ADDRESS",
+                address.toString(),
+                "SOWATCH_TRACKER_PROMETHEUS_URL",
+                startPrometheusMock()));
     single.tracker = Tracker.start(config);
     single.waitUntilReady();
     keyRing = KeyRing.parse(Files.readString(single.getKeyFile()));
@@ -149,6 +158,26 @@ class OpenApiTest {
           .assertThat(checker.listEnumValues("SourceFailure", "kind"))
           .isEqualTo(listNames(FailureKind.values()));
     });
+  }
+
+  /** Answers every query with a value for each measure that is a denominator. */
+  private String startPrometheusMock() throws IOException {
+    var http =
+        resources.push(
+            new HttpService(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, _ -> null));
+    var result =
+        Stream.of("peer_bytes", "assigned_bytes", "viewing_ms", "startup_count")
+            .map(measure ->
+                Map.of("metric", Map.of("measure", measure), "values", List.of(List.of(0, "1"))))
+            .toList();
+    http.addRoute(
+        "POST",
+        "/api/v1/query_range",
+        Access.PUBLIC,
+        call -> call.sendJson(Map.of("data", Map.of("result", result))));
+    http.start();
+    return "http://" + Endpoint.fromSocketAddress(http.getLocalAddress());
   }
 
   private void callMapRoutes() throws Exception {
@@ -363,6 +392,8 @@ class OpenApiTest {
         "GET /v1/recovery/revision",
         "GET /v1/join-rates",
         "GET /v1/traffic",
+        "GET /v1/reports/savings?by=isp&period_seconds=30&timeline=true",
+        "GET /v1/reports/savings.csv?by=title&end=2020-01-01T00:00:00Z",
         "GET /v1/catalogue/changes?after=0",
         "PUT /v1/backup/confirmation",
         "GET /v1/directory");
@@ -459,6 +490,7 @@ class OpenApiTest {
         1,
         0,
         0,
-        List.of(new HeldLease(1, 1)));
+        List.of(new HeldLease(1, 1)),
+        List.of(new ViewingReport(0, 0, 1, 1, 1, 1, 1, 1, 1, 1)));
   }
 }

@@ -19,9 +19,12 @@ import com.sowatch.core.reputation.FailureRecords;
 import com.sowatch.core.reputation.LeaseHistories;
 import com.sowatch.core.reputation.Reputations;
 import com.sowatch.core.state.MemberTables;
+import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.ViewingReport;
+import java.util.List;
 
 /** Turns what a viewer reports about its sources into reputations, bans and metrics. */
 public final class UsageProcessor {
@@ -98,6 +101,21 @@ public final class UsageProcessor {
     observer.onUsage(usage);
   }
 
+  /** Passes on the reports that no exchange up to {@code acceptedSequence} has had. */
+  public void processViewingReports(int viewer, Exchange exchange, long acceptedSequence) {
+    List<ViewingReport> reports = exchange.usage().viewingReports();
+    for (int i = 0; i < reports.size(); i++) {
+      long firstSequence = reports.get(i).firstSequence();
+      if ((firstSequence == 0 ? exchange.sequence() : firstSequence) > acceptedSequence) {
+        observer.onViewing(
+            locator.getTopology(),
+            locator.locateMember(viewer),
+            swarms.isInCohort(viewer),
+            reports.get(i));
+      }
+    }
+  }
+
   private void recordDelivery(int viewer, int source, long byteCount, Usage usage, long nowMs) {
     if (!members.isServer(source)) {
       failedPairs.recordSuccess(viewer, source);
@@ -119,6 +137,8 @@ public final class UsageProcessor {
         locator.getTopology(),
         locator.locateMember(source),
         locator.locateMember(viewer),
+        swarms.isInCohort(viewer),
+        members.getWatchedTitleId(viewer),
         members.isServer(source),
         byteCount);
   }

@@ -109,6 +109,10 @@ public final class SwarmRegistry {
     return previous;
   }
 
+  public boolean isInCohort(int viewer) {
+    return policy.peers().isInCohort(members.getPeerId(viewer));
+  }
+
   public boolean isServerOnly(int peer) {
     return (policy.peers().computeAllowedPercent() < 100
             && !policy.peers().allowsViewer(members.getPeerId(peer)))

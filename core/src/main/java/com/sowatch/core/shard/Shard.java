@@ -204,10 +204,18 @@ public final class Shard {
       return redirect;
     }
     hasUnsealedReplies = true;
-    return isAudit
-        ? processor.answerAudit(member, exchange, stamp, paceMs)
-        : processor.applyExchange(
+    if (isAudit) {
+      return processor.answerAudit(member, exchange, stamp, paceMs);
+    }
+    long acceptedSequence =
+        tables.sessions.getIncarnation(member) == exchange.incarnation()
+            ? tables.sessions.getLastSequence(member)
+            : 0;
+    Reply reply =
+        processor.applyExchange(
             member, sender, exchange, stamp, echoMs, routing, findRoute(sender, exchange), paceMs);
+    services.usageProcessor.processViewingReports(member, exchange, acceptedSequence);
+    return reply;
   }
 
   /**

@@ -16,6 +16,7 @@ import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.ViewingReport;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.sbe.ExchangeDecoder;
 import com.sowatch.protocol.sbe.ExchangeEncoder;
@@ -80,15 +81,16 @@ final class ExchangeFormat {
     }
     encodeAccessPass(pass);
     boolean hasCacheRole = exchange.wakeShardId() != null || exchange.isCopier();
+    boolean hasReports = !usage.viewingReports().isEmpty();
     Endpoint alternate = exchange.offer() == null ? null : exchange.offer().alternateEndpoint();
     if (alternate != null) {
       Fields.encodeEndpoint(encoder.alternateEndpointCount(1).next().endpoint(), alternate);
-    } else if (exchange.connectivity() != null || hasCacheRole) {
+    } else if (exchange.connectivity() != null || hasCacheRole || hasReports) {
       encoder.alternateEndpointCount(0);
     }
     if (exchange.connectivity() != null) {
       encodeConnectivity(exchange.connectivity());
-    } else if (hasCacheRole) {
+    } else if (hasCacheRole || hasReports) {
       encoder.connectivityCount(0);
     }
     if (hasCacheRole) {
@@ -97,8 +99,59 @@ final class ExchangeFormat {
           .next()
           .wakeShardId(Fields.encodeShardId(exchange.wakeShardId()))
           .isCopier(Fields.encodeBoolean(exchange.isCopier()));
+    } else if (hasReports) {
+      encoder.cacheRoleCount(0);
+    }
+    if (hasReports) {
+      encodeViewingReports(usage.viewingReports());
     }
     return encoder.limit();
+  }
+
+  private void encodeViewingReports(List<ViewingReport> reports) {
+    var group = encoder.viewingReportsCount(reports.size());
+    for (ViewingReport report : reports) {
+      group
+          .next()
+          .firstSequence(report.firstSequence())
+          .titleId(report.titleId())
+          .peerKibibytes(report.peerKibibytes())
+          .serverKibibytes(report.serverKibibytes())
+          .originKibibytes(report.originKibibytes())
+          .viewingMs(report.viewingMs())
+          .startupCount((short) report.startupCount())
+          .startupMs(report.startupMs())
+          .stallCount((short) report.stallCount())
+          .stallMs(report.stallMs());
+    }
+  }
+
+  private List<ViewingReport> decodeViewingReports() {
+    if (!hasAnotherGroup()) {
+      return List.of();
+    }
+    var group = decoder.viewingReports();
+    Arguments.checkRange(
+        "viewing report count", group.count(), 0, ViewingReport.MAX_COUNT_PER_EXCHANGE);
+    return switch (group.count()) {
+      case 0 -> List.of();
+      case 1 -> List.of(decodeViewingReport(group.next()));
+      default -> List.of(decodeViewingReport(group.next()), decodeViewingReport(group.next()));
+    };
+  }
+
+  private static ViewingReport decodeViewingReport(ExchangeDecoder.ViewingReportsDecoder entry) {
+    return new ViewingReport(
+        entry.firstSequence(),
+        entry.titleId(),
+        entry.peerKibibytes(),
+        entry.serverKibibytes(),
+        entry.originKibibytes(),
+        entry.viewingMs(),
+        entry.startupCount(),
+        entry.startupMs(),
+        entry.stallCount(),
+        entry.stallMs());
   }
 
   /** Ignores trailing bytes, which are padding or fields of a later version. */
@@ -109,11 +162,22 @@ final class ExchangeFormat {
     decoder.wrapAndApplyHeader(buffer, 0, headerDecoder);
     Offer offer = decodeOffer();
     Demand demand = decodeDemand();
-    Usage usage = decodeUsage();
+    List<HeldLease> releasedLeases = new ArrayList<>(0);
+    List<HeldLease> leases = decodeLeases(releasedLeases);
+    List<SourceFailure> failures = decodeFailures();
     accessPass = decodeAccessPass();
     Endpoint alternate = decodeAlternateEndpoint();
     Connectivity connectivity = decodeConnectivity();
     ExchangeDecoder.CacheRoleDecoder cacheRole = findCacheRole();
+    var usage =
+        new Usage(
+            leases,
+            failures,
+            decoder.pieceCount(),
+            decoder.latePieceCount(),
+            decoder.directKibibytes(),
+            releasedLeases,
+            decodeViewingReports());
     return new Exchange(
         decoder.shardId(),
         decoder.incarnation(),
@@ -342,27 +406,25 @@ final class ExchangeFormat {
         decodeCadence(group));
   }
 
-  private Usage decodeUsage() {
+  /** Returns the held leases, and adds the others to {@code releasedLeases}. */
+  private List<HeldLease> decodeLeases(List<HeldLease> releasedLeases) {
     var leaseGroup = decoder.leases();
     List<HeldLease> leases = new ArrayList<>(leaseGroup.count());
-    List<HeldLease> releasedLeases = new ArrayList<>(0);
     for (var lease : leaseGroup) {
       int kibibytes = lease.deliveredKibibytes();
       (kibibytes < 0 ? releasedLeases : leases)
           .add(new HeldLease(lease.leaseId(), Math.abs(kibibytes)));
     }
+    return leases;
+  }
+
+  private List<SourceFailure> decodeFailures() {
     var failureGroup = decoder.failures();
     List<SourceFailure> failures = new ArrayList<>(failureGroup.count());
     for (var failure : failureGroup) {
       failures.add(
           new SourceFailure(failure.sourceId(), FAILURE_KINDS.decodeValue(failure.kind())));
     }
-    return new Usage(
-        leases,
-        failures,
-        decoder.pieceCount(),
-        decoder.latePieceCount(),
-        decoder.directKibibytes(),
-        releasedLeases);
+    return failures;
   }
 }

@@ -34,6 +34,7 @@ import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.TitleMove;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.ViewingReport;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -53,6 +54,20 @@ final class MessageGenerator {
   MessageGenerator(long seed, boolean isMaximal) {
     random = new SplittableRandom(seed);
     this.isMaximal = isMaximal;
+  }
+
+  private ViewingReport generateViewingReport() {
+    return new ViewingReport(
+        random.nextLong(Long.MAX_VALUE),
+        pickInt(0, Limits.MAX_TITLE_ID),
+        pickInt(0, ViewingReport.MAX_KIBIBYTES),
+        pickInt(0, ViewingReport.MAX_KIBIBYTES),
+        pickInt(0, ViewingReport.MAX_KIBIBYTES),
+        pickInt(0, ViewingReport.MAX_DURATION_MS),
+        pickInt(0, ViewingReport.MAX_EVENT_COUNT),
+        pickInt(0, ViewingReport.MAX_DURATION_MS),
+        pickInt(0, ViewingReport.MAX_EVENT_COUNT),
+        pickInt(0, ViewingReport.MAX_DURATION_MS));
   }
 
   Exchange generateExchange() {
@@ -76,7 +91,8 @@ final class MessageGenerator {
             generateList(
                 0,
                 Limits.MAX_HELD_LEASE_COUNT - leases.size(),
-                () -> new HeldLease(random.nextLong(), pickInt(1, Integer.MAX_VALUE))));
+                () -> new HeldLease(random.nextLong(), pickInt(1, Integer.MAX_VALUE))),
+            generateList(0, ViewingReport.MAX_COUNT_PER_EXCHANGE, this::generateViewingReport));
     return new Exchange(
         pickInt(0, Limits.MAX_SHARD_COUNT - 1),
         random.nextLong(),

@@ -38,10 +38,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One scrape of a tracker's Prometheus metrics. A label is an enum constant or a local group, never
- * a title, a peer or a PID, so the number of series is bounded.
- */
+/** One scrape of a tracker's Prometheus metrics. The number of series is bounded. */
 final class TrackerMetrics {
   private static final String PREFIX = "sowatch_tracker_";
 
@@ -64,6 +61,13 @@ final class TrackerMetrics {
     metrics.addDataPlane(dataPlane);
     metrics.addLatency(dataPlane);
     metrics.addTraffic(traffic);
+    traffic
+        .viewing
+        .createSnapshots(
+            control.getLayout().hasValue()
+                ? control.getLayout().getValue().getMemberIds().size()
+                : 1)
+        .forEach(metrics.snapshots::metricSnapshot);
     metrics.addFleet(fleet.findLocalStatus());
     metrics.addCatalogue(followers.getStatus());
     metrics.addGauge(

@@ -3,13 +3,16 @@ package com.sowatch.tracker.admin;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.ViewingReport;
+import com.sowatch.tracker.report.ViewingCounters;
+import com.sowatch.tracker.report.ViewingMetrics;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Adds up what viewers report to this tracker's shards. Thread-safe. */
-public final class TrafficRecorder implements ShardObserver {
+public final class TrafficRecorder {
   final LongAdder peerBytes = new LongAdder();
   final LongAdder serverBytes = new LongAdder();
   final LongAdder directBytes = new LongAdder();
@@ -18,19 +21,56 @@ public final class TrafficRecorder implements ShardObserver {
   final LongAdder latePieceCount = new LongAdder();
   private final Map<Topology, IspMatrix> matrices = new ConcurrentHashMap<>();
 
-  @Override
-  public void onDelivery(
+  final ViewingMetrics viewing;
+
+  public TrafficRecorder(ViewingMetrics viewing) {
+    this.viewing = viewing;
+  }
+
+  public ShardObserver createObserver(int shardId) {
+    ViewingCounters counters = viewing.getCounters(shardId);
+    return new ShardObserver() {
+      @Override
+      public void onDelivery(
+          Topology topology,
+          int sourceGroup,
+          int viewerGroup,
+          boolean isInCohort,
+          int titleId,
+          boolean isServer,
+          long byteCount) {
+        boolean isCrossIsp =
+            recordDelivery(topology, sourceGroup, viewerGroup, isServer, byteCount);
+        counters.addDelivery(topology, viewerGroup, isInCohort, titleId, isCrossIsp, byteCount);
+      }
+
+      @Override
+      public void onUsage(Usage usage) {
+        recordUsage(usage);
+      }
+
+      @Override
+      public void onViewing(
+          Topology topology, int viewerGroup, boolean isInCohort, ViewingReport report) {
+        counters.addReport(topology, viewerGroup, isInCohort, report);
+      }
+    };
+  }
+
+  /** Returns whether the bytes came from another ISP. */
+  boolean recordDelivery(
       Topology topology, int sourceGroup, int viewerGroup, boolean isServer, long byteCount) {
     (isServer ? serverBytes : peerBytes).add(byteCount);
     IspMatrix matrix = matrices.computeIfAbsent(topology, IspMatrix::new);
     matrix.addBytes(sourceGroup, viewerGroup, byteCount);
-    if (!matrix.isSameIsp(sourceGroup, viewerGroup)) {
+    boolean isCrossIsp = !matrix.isSameIsp(sourceGroup, viewerGroup);
+    if (isCrossIsp) {
       crossIspBytes.add(byteCount);
     }
+    return isCrossIsp;
   }
 
-  @Override
-  public void onUsage(Usage usage) {
+  private void recordUsage(Usage usage) {
     pieceCount.add(usage.pieceCount());
     // Both are rare, and adding 0 would still be an atomic write.
     if (usage.latePieceCount() > 0 || usage.directKibibytes() > 0) {

@@ -21,6 +21,7 @@ import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.ViewingReport;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
@@ -42,6 +43,9 @@ import java.util.stream.IntStream;
  * that has never led would otherwise meet a whole shard's load in the interpreter.
  */
 final class JitWarmUp {
+  private static final ViewingReport VIEWING_REPORT =
+      new ViewingReport(0, 0, 1, 0, 0, 1, 0, 0, 0, 0);
+
   private static final int CLIENT_COUNT = 2_000;
   private static final int SERVER_COUNT = 40;
   private static final int TITLE_COUNT = 8;
@@ -99,7 +103,7 @@ final class JitWarmUp {
           1,
           slotCount == 0 ? null : new Offer(8_000, slotCount, slotCount, 10, nowMs, update),
           isServer ? null : new Demand(titleId, piece + 1, 6, 1, 0, false, false),
-          new Usage(leases, List.of(), 1, 0, 0),
+          new Usage(leases, List.of(), 1, 0, 0, List.of(), List.of(VIEWING_REPORT)),
           0);
     }
 

@@ -1,6 +1,7 @@
 // Every name reaches the page as a text node, never as markup.
 
 const REFRESH_MS = 2000;
+const REPORT_REFRESH_MS = 60_000;
 const MAX_ISP_COUNT = 30;
 const HEAT_DECADE_COUNT = 4;
 const OTHER_ISP = "(other)";
@@ -150,16 +151,101 @@ function renderHeatMap(ispRates) {
   );
 }
 
-async function fetchJson(path) {
+const formatBytes = (bytes) => (bytes < 1e10 ? `${formatCount(bytes / 1e6)} MB` : `${formatCount(bytes / 1e9)} GB`);
+const formatRatio = (digits) => (value) => (value == null ? "–" : formatShare(value, 1, digits));
+const formatTime = (text) => new Date(text).toLocaleString();
+// The heading, the member of a row, its format, and whether it has a plot.
+const REPORT_COLUMNS = [
+  ["Peers", "peer_bytes", formatBytes, true],
+  ["Servers", "server_bytes", formatBytes, true],
+  ["Origins", "origin_bytes", formatBytes, true],
+  ["Offload", "offload", formatRatio(1), true],
+  ["Cross-ISP share", "cross_isp_share", formatRatio(1), true],
+  ["Hours", "viewing_seconds", (seconds) => formatCount(seconds / 3600), false],
+  ["Starts", "startup_count", formatCount, false],
+  ["Startup", "mean_startup_seconds", (seconds) => (seconds == null ? "–" : `${seconds.toFixed(2)} s`), true],
+  ["Stalls", "stall_count", formatCount, false],
+  ["Rebuffering", "rebuffering_share", formatRatio(3), true],
+];
+
+function createSvgElement(tag, attributes) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+  return element;
+}
+
+// A line for each of the timeline's rows, with the gaps shaded.
+function createPlot({ start, end, gaps, timeline }, [heading, member, format]) {
+  const maxValue = Math.max(0, ...timeline.flatMap((step) => step.rows.map((row) => row[member] ?? 0)));
+  const getX = (time) => (100 * (Date.parse(time) - Date.parse(start))) / (Date.parse(end) - Date.parse(start));
+  const createLine = (_, index) => createSvgElement("path", {
+    class: `series-${index}`,
+    d: timeline.map((step, stepIndex) => {
+      const value = step.rows[index][member];
+      const point = `${getX(step.end)},${100 - (maxValue > 0 ? (100 * value) / maxValue : 0)}`;
+      if (value == null) return "";
+      return timeline[stepIndex - 1]?.rows[index][member] == null ? `M${point}h0` : `L${point}`;
+    }).join(""),
+  });
+  const plot = createSvgElement("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none", role: "img", "aria-label": heading });
+  plot.append(
+    ...gaps.map((gap) => createSvgElement("rect", { x: getX(gap.start), width: getX(gap.end) - getX(gap.start), height: 100 })),
+    ...timeline[0].rows.map(createLine),
+  );
+  return createElement("figure", [createElement("figcaption", `${heading}, 0 to ${format(maxValue)} a step`), plot]);
+}
+
+function buildReportQuery() {
+  const query = new URLSearchParams({ by: getElement("report-by").value, period_seconds: getElement("report-period").value });
+  if (getElement("report-end").value) query.set("end", new Date(getElement("report-end").value).toISOString());
+  return query.toString();
+}
+
+function renderReportWarnings(texts) {
+  getElement("report-warnings").replaceChildren(...texts.map((text) => createElement("li", text)));
+}
+
+let reportDueMs = 0;
+
+async function refreshReport() {
+  reportDueMs = Date.now() + REPORT_REFRESH_MS;
+  const query = buildReportQuery();
+  const { report, error } = await fetchResponse(`v1/reports/savings?${query}&timeline=true`, 100_000)
+    .then(async (response) => ({ report: await response.json() }), (failure) => ({ error: failure }));
+  if (query !== buildReportQuery()) return;
+  renderReportWarnings(error ? [`No report: ${error.message}`] : report.gaps.map((gap) =>
+    `The data has a gap between ${formatTime(gap.start)} and ${formatTime(gap.end)}: ${gap.cause}`));
+  getElement("report-plots").replaceChildren(
+    ...(error ? [] : REPORT_COLUMNS.filter((column) => column[3]).map((column) => createPlot(report, column))));
+  renderTable("report", ["", ...REPORT_COLUMNS.map(([heading]) => heading)],
+    (error ? [] : [...report.rows, report.total]).map((row, index) => [
+      createElement("b", row.name, row === report.total ? "" : `series-${index}`),
+      ...REPORT_COLUMNS.map(([, member, format]) => format(row[member])),
+    ]));
+}
+
+async function downloadReport() {
+  try {
+    const response = await fetchResponse(`v1/reports/savings.csv?${buildReportQuery()}`, 100_000);
+    const link = Object.assign(createElement("a", []), { href: URL.createObjectURL(await response.blob()), download: "savings.csv" });
+    link.click();
+    URL.revokeObjectURL(link.href);
+  } catch (error) {
+    renderReportWarnings([`No report: ${error.message}`]);
+  }
+}
+
+async function fetchResponse(path, timeoutMs) {
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem("credential")}` },
-    signal: AbortSignal.timeout(10_000),
+    signal: AbortSignal.timeout(timeoutMs),
   });
   if (response.status === 401 || response.status === 403) sessionStorage.removeItem("credential");
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error);
-  return body;
+  if (!response.ok) throw new Error((await response.json()).error);
+  return response;
 }
+
+const fetchJson = async (path) => (await fetchResponse(path, 10_000)).json();
 
 async function refreshPage() {
   if (sessionStorage.getItem("credential")) {
@@ -169,6 +255,7 @@ async function refreshPage() {
       renderFleet(status);
       renderFigures(status, traffic.rates);
       renderHeatMap(traffic.isp_rates);
+      if (Date.now() >= reportDueMs) refreshReport();
       getElement("content").hidden = false;
       getElement("error").textContent = "";
     } catch (error) {
@@ -187,6 +274,8 @@ getElement("login").addEventListener("submit", (event) => {
   storeCredential(getElement("credential").value);
   refreshPage();
 });
+getElement("report-options").addEventListener("change", refreshReport);
+getElement("report-csv").addEventListener("click", downloadReport);
 // A wall display passes the credential in the fragment, which browsers do not send.
 if (location.hash) {
   storeCredential(location.hash.slice(1));

@@ -6,21 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
+import com.sowatch.tracker.report.ViewingMetrics;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TrafficRecorderTest {
-  private final TrafficRecorder recorder = new TrafficRecorder();
+  private final TrafficRecorder recorder = new TrafficRecorder(new ViewingMetrics("test"));
 
   @Test
   void addsUpMapVersionsByIspName() {
     Topology first = createTopology(1, "a", "a", "b");
     Topology second = createTopology(2, "b", "a");
 
-    recorder.onDelivery(first, 0, 1, false, 10);
-    recorder.onDelivery(first, 2, 0, true, 200);
-    recorder.onDelivery(second, 0, 1, false, 3_000);
+    recorder.recordDelivery(first, 0, 1, false, 10);
+    recorder.recordDelivery(first, 2, 0, true, 200);
+    recorder.recordDelivery(second, 0, 1, false, 3_000);
 
     assertThat(recorder.crossIspBytes.sum()).isEqualTo(3_200);
     assertThat(recorder.takeIspRates(2))
@@ -35,10 +36,10 @@ class TrafficRecorderTest {
         createTopology(
             1, IntStream.range(0, ispCount).mapToObj(i -> "isp" + i).toArray(String[]::new));
     for (int group = 0; group < ispCount; group++) {
-      recorder.onDelivery(topology, group, group, false, 1);
+      recorder.recordDelivery(topology, group, group, false, 1);
     }
 
-    recorder.onDelivery(topology, ispCount - 2, ispCount - 1, false, 10);
+    recorder.recordDelivery(topology, ispCount - 2, ispCount - 1, false, 10);
 
     assertThat(recorder.crossIspBytes.sum()).isEqualTo(10);
     assertThat(recorder.takeIspRates(1))

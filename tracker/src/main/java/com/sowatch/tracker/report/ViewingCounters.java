@@ -1,0 +1,83 @@
+package com.sowatch.tracker.report;
+
+import com.sowatch.alto.Topology;
+import com.sowatch.protocol.ViewingReport;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's counters. Only its serving thread adds to them, so that needs no atomic update. */
+public final class ViewingCounters {
+  private final ViewingRows rows;
+  private final AtomicLongArray counts = new AtomicLongArray(ViewingRows.COUNT * Measure.COUNT);
+
+  private @Nullable Topology cachedTopology;
+
+  /** 0 before a group's first lookup. */
+  private char[] ispRowsByGroup = new char[0];
+
+  ViewingCounters(ViewingRows rows) {
+    this.rows = rows;
+  }
+
+  public void addReport(
+      Topology topology, int viewerGroup, boolean isInCohort, ViewingReport report) {
+    int kibibytes = report.peerKibibytes() + report.serverKibibytes() + report.originKibibytes();
+    addToRow(findIspRow(topology, viewerGroup, isInCohort), report);
+    addToRow(rows.recordTitle(report.titleId(), kibibytes), report);
+  }
+
+  /** Counts bytes that came under a lease. {@code titleId} is negative if it is unknown. */
+  public void addDelivery(
+      Topology topology,
+      int viewerGroup,
+      boolean isInCohort,
+      int titleId,
+      boolean isCrossIsp,
+      long byteCount) {
+    addToRow(findIspRow(topology, viewerGroup, isInCohort), isCrossIsp, byteCount);
+    if (titleId >= 0) {
+      addToRow(rows.findTitleRow(titleId), isCrossIsp, byteCount);
+    }
+  }
+
+  /** Any thread may call this. */
+  long getCount(int row, Measure measure) {
+    return counts.getOpaque(row * Measure.COUNT + measure.getIndex());
+  }
+
+  private void addToRow(int row, ViewingReport report) {
+    addCount(row, Measure.PEER_BYTES, 1_024L * report.peerKibibytes());
+    addCount(row, Measure.SERVER_BYTES, 1_024L * report.serverKibibytes());
+    addCount(row, Measure.ORIGIN_BYTES, 1_024L * report.originKibibytes());
+    addCount(row, Measure.VIEWING_MS, report.viewingMs());
+    if ((report.startupCount() | report.startupMs() | report.stallCount() | report.stallMs())
+        != 0) {
+      addCount(row, Measure.STARTUP_COUNT, report.startupCount());
+      addCount(row, Measure.STARTUP_MS, report.startupMs());
+      addCount(row, Measure.STALL_COUNT, report.stallCount());
+      addCount(row, Measure.STALL_MS, report.stallMs());
+    }
+  }
+
+  private void addToRow(int row, boolean isCrossIsp, long assignedBytes) {
+    addCount(row, Measure.ASSIGNED_BYTES, assignedBytes);
+    addCount(row, Measure.CROSS_ISP_BYTES, isCrossIsp ? assignedBytes : 0);
+  }
+
+  private void addCount(int row, Measure measure, long count) {
+    int index = row * Measure.COUNT + measure.getIndex();
+    counts.setOpaque(index, counts.getPlain(index) + count);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private int findIspRow(Topology topology, int group, boolean isInCohort) {
+    if (topology != cachedTopology) {
+      cachedTopology = topology;
+      ispRowsByGroup = new char[topology.getGroupCount()];
+    }
+    if (ispRowsByGroup[group] == 0) {
+      ispRowsByGroup[group] = (char) rows.findIspRow(topology.getIspName(group));
+    }
+    return ispRowsByGroup[group] + (isInCohort ? 1 : 0);
+  }
+}

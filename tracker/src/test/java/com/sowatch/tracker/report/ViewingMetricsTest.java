@@ -1,0 +1,52 @@
+package com.sowatch.tracker.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.alto.MapTopology;
+import com.sowatch.alto.Topology;
+import com.sowatch.protocol.ViewingReport;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class ViewingMetricsTest {
+  private static final Topology MAP =
+      MapTopology.createBuilder().addPid("a:metro:1", "10.0.0.0/16").setCosts((_, _) -> 1).build(1);
+
+  private final ViewingMetrics metrics = new ViewingMetrics("test");
+
+  @Test
+  void busyTitleTakesTheRowOfAnIdleOneAndStartsAtZero() {
+    for (int titleId = 0; titleId < 2 * ViewingRows.MAX_TITLE_COUNT; titleId++) {
+      addPeerKibibytes(titleId % 3, titleId, 10);
+    }
+    addPeerKibibytes(0, 5_000, 1_000);
+    assertThat(readPeerKibibytes())
+        .hasSize(ViewingRows.MAX_TITLE_COUNT + 1)
+        .containsEntry(ViewingRows.OTHER, 2_000.0);
+
+    metrics.chooseTitles();
+    addPeerKibibytes(0, 5_000, 7);
+    addPeerKibibytes(1, 5_000, 1);
+
+    assertThat(readPeerKibibytes())
+        .hasSize(ViewingRows.MAX_TITLE_COUNT + 1)
+        .containsEntry("5000", 8.0)
+        .containsEntry(ViewingRows.OTHER, 2_000.0);
+  }
+
+  private void addPeerKibibytes(int shardId, int titleId, int kibibytes) {
+    metrics
+        .getCounters(shardId)
+        .addReport(MAP, 0, true, new ViewingReport(0, titleId, kibibytes, 0, 0, 0, 0, 0, 0, 0));
+  }
+
+  private Map<String, Double> readPeerKibibytes() {
+    return ((CounterSnapshot) metrics.createSnapshots(1).get(1))
+        .getDataPoints().stream()
+            .collect(
+                Collectors.toMap(
+                    point -> point.getLabels().get("title"), point -> point.getValue() / 1_024));
+  }
+}
