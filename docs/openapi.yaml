@@ -567,7 +567,8 @@ paths:
       summary: The ranking for a viewer at an IP address. It reserves nothing.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
-        - {name: address, in: query, required: true, schema: {type: string}}
+        - {name: address, in: query, schema: {type: string}}
+        - {name: peer_id, in: query, description: A current viewer in place of an address., schema: {type: string}}
         - {name: piece, in: query, schema: {type: integer}}
         - {name: reachability, in: query, schema: {$ref: '#/components/schemas/Reachability'}}
       responses:
@@ -1297,6 +1298,17 @@ components:
         leader_id: {type: integer}
         ranking: {$ref: '#/components/schemas/Ranking'}
         servers: {type: array, items: {$ref: '#/components/schemas/FleetServer'}}
+        viewer:
+          type: object
+          properties:
+            address: {type: string}
+            reachability: {$ref: '#/components/schemas/Reachability'}
+            last_exchange_age_ms: {type: integer}
+            is_in_cohort: {type: boolean}
+            are_peers_allowed: {type: boolean}
+            is_fetching: {type: boolean}
+            piece: {type: integer}
+            source_ids: {type: array, items: {type: string}}
     Ranking:
       type: object
       properties:

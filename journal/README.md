@@ -26,6 +26,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Reachability: classification, ranking and rendezvous](reachability.md)
 - [Relays inside the ISP](relays.md)
 - [The off switch and the rollout](rollout.md)
+- [Savings reports, sharing modes and diagnosis](reports.md)
 - [Cached copies of a split title](title-moves.md)
 - [The transport between peers: QUIC or WebRTC data channels](peer-transport.md)
 - [Uploads and the household's other traffic](yielding.md)

@@ -19,6 +19,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -167,6 +168,11 @@ public final class Viewer implements AutoCloseable {
 
   public ViewerStatistics getStatistics() {
     return recorder.buildStatistics(admission.getStatistics());
+  }
+
+  /** Returns the record of recent pieces. The future fails if the viewer is closed. */
+  public CompletableFuture<ViewerDiagnostics> collectDiagnostics() {
+    return session.diagnostics.collectDiagnostics(getPeerId(), getStatistics());
   }
 
   /** Leaves the swarms and unlocks the state directory. Do not call it from a listener. */

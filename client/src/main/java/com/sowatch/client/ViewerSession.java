@@ -58,6 +58,7 @@ final class ViewerSession
         ReplyListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewerSession.class);
 
+  final DiagnosticsCollector diagnostics;
   private final ViewerBuilder options;
   private final StateDirectory state;
   private final PieceCache cache;
@@ -156,6 +157,7 @@ final class ViewerSession
             options.interceptor,
             this::offerSlots);
     sharingMode = options.sharingMode;
+    diagnostics = new DiagnosticsCollector(driver, () -> agent, () -> sharingMode);
     uploader.setQuotaBytes(options.uploadQuotaBytes);
     uploader.setEnabled(sharingMode == SharingMode.FULL);
     this.network = network;
@@ -192,6 +194,7 @@ final class ViewerSession
             new ViewerAgent(settings, start, descriptor.trackers(), inventory, this, random, nowMs);
         agent.setLoadPercent(loadPercent);
         agent.setSharingMode(sharingMode);
+        agent.setPieceLog(diagnostics.pieceLog);
         agent.setKeyFingerprint(fingerprint);
         agent.enableRelayedPaths();
         agent.enableRelaying();

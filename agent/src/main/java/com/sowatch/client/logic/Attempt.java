@@ -1,5 +1,8 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.FailureKind;
+import org.jspecify.annotations.Nullable;
+
 /** A job's running transfer, and all that has been measured of it. */
 final class Attempt {
   /** The mean rate from the previous sample to {@code timeMs}. */
@@ -25,6 +28,9 @@ final class Attempt {
 
   /** A starved transfer gets this long to speed up after the others have yielded. */
   private static final int RECOVERY_MS = 1_000;
+
+  /** For the {@link PieceLog}. */
+  @Nullable FailureKind failure;
 
   private final Transfer transfer;
   private final LinkEstimator.Mark start;

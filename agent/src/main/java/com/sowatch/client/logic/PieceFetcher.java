@@ -82,6 +82,9 @@ public final class PieceFetcher extends Fetcher {
     PieceJob job = findJob(piece);
     if (job != null) {
       recordMiss(job, nowMs);
+      if (job.isLate(nowMs)) {
+        logPiece(job, false, nowMs);
+      }
       getReaderQueue().abandonJob(job, nowMs);
     }
   }
@@ -137,6 +140,7 @@ public final class PieceFetcher extends Fetcher {
       for (PieceJob job : queue.jobs) {
         recordMiss(job, nowMs);
         runner.cancelJob(job, nowMs);
+        logPiece(job, false, nowMs);
       }
     }
     runner.cancelSuspects(nowMs);
@@ -157,6 +161,16 @@ public final class PieceFetcher extends Fetcher {
       countWait(job, true, nowMs);
     }
     getReaderQueue().releasePiece(piece, nowMs);
+  }
+
+  void setPieceLog(PieceLog log) {
+    runner.pieceLog = log;
+  }
+
+  private void logPiece(PieceJob job, boolean isComplete, long nowMs) {
+    if (runner.pieceLog != null) {
+      runner.pieceLog.addPiece(job, isComplete, link.isSlow(), nowMs);
+    }
   }
 
   private void countWait(PieceJob job, boolean isServed, long nowMs) {
@@ -214,6 +228,7 @@ public final class PieceFetcher extends Fetcher {
       return false;
     }
     countWait(job, true, nowMs);
+    logPiece(job, true, nowMs);
     queue.completeJob(job, nowMs);
     if (!environment.isPieceComplete(transfer)) {
       if (usage.countFinishedBlocks(job, nowMs)) {

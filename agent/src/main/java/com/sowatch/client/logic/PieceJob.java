@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ final class PieceJob {
 
   /** Ending a transfer closes its connection, and a new one takes about this long. */
   private static final int RECONNECT_MS = 100;
+
+  /** Belongs to the {@link PieceLog}. */
+  List<PieceRecord.TransferRecord> transferRecords = List.of();
 
   private final Title title;
   private final int piece;

@@ -24,6 +24,8 @@ final class TransferRunner {
   private final SuspectedTransfers suspects;
   private final FailureAttribution attribution;
 
+  @Nullable PieceLog pieceLog;
+
   TransferRunner(
       LinkEstimator link,
       SourceSelector selector,
@@ -133,6 +135,7 @@ final class TransferRunner {
     Attempt attempt = job.getAttempt();
     Hedge hedge = job.getHedge();
     if (attempt != null && attempt.getTransfer() == transfer) {
+      attempt.failure = failure;
       if (!job.needsSource() && !tryHandleWindowMiss(attempt, failure, nowMs)) {
         discardSource(job, attempt, failure, nowMs);
       }
@@ -273,6 +276,7 @@ final class TransferRunner {
   /** The job now needs another source. After a direct transfer, a search looks for one too. */
   private void discardSource(
       PieceJob job, Attempt attempt, @Nullable FailureKind failure, long nowMs) {
+    attempt.failure = failure;
     job.requestReplacement(nowMs);
     Transfer transfer = attempt.getTransfer();
     if (!transfer.isDirect()) {
@@ -376,6 +380,9 @@ final class TransferRunner {
     endComparison(job, nowMs);
     int receivedBytes = environment.getReceivedBytes(attempt.getTransfer());
     viewing.countBytes(attempt.getTransfer().getSource(), receivedBytes);
+    if (pieceLog != null) {
+      pieceLog.addTransfer(job, attempt, receivedBytes, nowMs);
+    }
     job.endAttempt(receivedBytes, nowMs);
     link.onTransferEnded(environment.getProgressBytes(attempt.getTransfer()), nowMs);
   }

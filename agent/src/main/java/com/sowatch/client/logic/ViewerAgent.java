@@ -286,6 +286,11 @@ public final class ViewerAgent {
     leaseTable.setStartDirect(isStartDirect);
   }
 
+  /** Records each piece in {@code log} from now on. */
+  public void setPieceLog(PieceLog log) {
+    fetcher.setPieceLog(log);
+  }
+
   /** Declares that the environment opens relayed paths, and dials relays as a source. */
   public void enableRelayedPaths() {
     client.addCapabilities(Capabilities.RELAYED_PATHS);

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,12 +56,14 @@ final class PlayerGateway implements AutoCloseable {
    * Starts listening.
    *
    * @param uploadSwitch gets whether uploads are to be on
+   * @param diagnostics supplies the JSON body of /.sowatch/diagnostics
    */
   PlayerGateway(
       String name,
       String manifestDigest,
       TitleFiles files,
       Consumer<Boolean> uploadSwitch,
+      Supplier<?> diagnostics,
       int port,
       OriginPolicy origins)
       throws IOException {
@@ -71,6 +74,11 @@ final class PlayerGateway implements AutoCloseable {
     rootSegment = name.matches("\\.\\.?") ? "title" : name;
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     http = new HttpService(address, null, _ -> null, PLAYER_LIMITS);
+    http.addRoute(
+        "GET",
+        "/.sowatch/diagnostics",
+        Access.PUBLIC,
+        origins.wrapHandler(call -> call.sendJson(diagnostics.get())));
     for (String method : List.of("GET", "HEAD")) {
       http.addRoute(method, "/{path...}", Access.PUBLIC, origins.wrapHandler(this::sendFile));
     }

@@ -157,6 +157,7 @@ public final class WatchCommand implements Callable<Integer> {
                   title.getManifestDigest(),
                   title.getFiles(),
                   viewer::setUploadsEnabled,
+                  () -> viewer.collectDiagnostics().join(),
                   port,
                   origins);
           URI uri = resources.push(gateway).getUri();

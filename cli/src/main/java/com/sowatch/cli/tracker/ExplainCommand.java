@@ -5,12 +5,14 @@ import com.sowatch.admin.FleetStatus;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.core.ranking.Explanation;
+import com.sowatch.core.ranking.ViewerState;
 import com.sowatch.tracker.admin.TitleRoutes;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,17 +28,23 @@ public final class ExplainCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "TITLE", description = "The title's name.")
   String title = "";
 
-  @Parameters(index = "1", paramLabel = "ADDRESS", description = "The viewer's IP address.")
-  String address = "";
+  @Parameters(
+      index = "1",
+      paramLabel = "ADDRESS|PEER_ID",
+      description = "An IP address, or the peer id of a current viewer.")
+  String addressOrPeerId = "";
 
-  @Option(names = "--piece", paramLabel = "N", description = "The first piece. Default: 0.")
-  int piece;
+  @Option(
+      names = "--piece",
+      paramLabel = "N",
+      description = "The first piece. Default: the peer's, or 0.")
+  @Nullable Integer piece;
 
   @Option(
       names = "--reachability",
       paramLabel = "CLASS",
       description = "The viewer's: open, independent_mapping, dependent_mapping or udp_blocked.")
-  String reachability = "unknown";
+  @Nullable String reachability;
 
   @Mixin final AdminOptions admin = new AdminOptions();
   @Mixin final OutputOptions output = new OutputOptions();
@@ -45,27 +53,51 @@ public final class ExplainCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (AdminClient client = admin.createClient()) {
       String path =
-          "/v1/titles/%s/explanation?address=%s&piece=%d&reachability=%s"
+          "/v1/titles/%s/explanation?%s=%s%s%s"
               .formatted(
                   AdminClient.encodeText(title),
-                  AdminClient.encodeText(address),
-                  piece,
-                  AdminClient.encodeText(reachability));
+                  addressOrPeerId.matches("[0-9]+") ? "peer_id" : "address",
+                  AdminClient.encodeText(addressOrPeerId),
+                  piece == null ? "" : "&piece=" + piece,
+                  reachability == null
+                      ? ""
+                      : "&reachability=" + AdminClient.encodeText(reachability));
       var result = client.getJson(path, TitleRoutes.ShardExplanation.class);
       Explanation ranking = result.ranking();
+      ViewerState viewer = result.viewer();
       String summary =
           "%s is in group %s of map version %d; shard %d on node %d ranks piece %d:\n\n"
               .formatted(
-                  address,
+                  addressOrPeerId,
                   ranking.viewerGroup(),
                   ranking.mapVersion(),
                   result.shardId(),
                   result.leaderId(),
-                  piece);
+                  Objects.requireNonNullElse(piece, viewer == null ? 0 : viewer.piece()));
       output.printResult(
-          result, summary + formatCandidates(ranking.candidates()) + formatServers(result));
+          result,
+          (viewer == null ? "" : formatViewer(viewer))
+              + summary
+              + formatCandidates(ranking.candidates())
+              + formatServers(result));
       return 0;
     }
+  }
+
+  private static String formatViewer(ViewerState viewer) {
+    var table =
+        new TextTable("Address", viewer.address().toSocketAddress().getAddress().getHostAddress());
+    table.addRow("Reachability", viewer.reachability().name().toLowerCase(Locale.ROOT));
+    table.addRow("Last exchange", viewer.lastExchangeAgeMs() / 1_000 + " s ago");
+    table.addRow("Cohort", viewer.isInCohort() ? "rollout" : "control");
+    table.addRow(
+        "Peers",
+        viewer.arePeersAllowed() ? "allowed" : "off by policy, so it gets none of those below");
+    table.addRow("Demand", viewer.isFetching() ? "piece " + viewer.piece() : "none for this title");
+    table.addRow(
+        "Leases on",
+        viewer.sourceIds().isEmpty() ? "no source" : String.join(", ", viewer.sourceIds()));
+    return table + "\n";
   }
 
   private static String formatServers(TitleRoutes.ShardExplanation result) {

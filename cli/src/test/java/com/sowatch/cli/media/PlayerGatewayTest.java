@@ -68,8 +68,16 @@ class PlayerGatewayTest {
                 new ManifestIndex("a/b", CONTENT.length(), MANIFEST.findFileIndex()),
                 _ -> new ByteChannel()),
             uploadStates::add,
+            () -> List.of("record"),
             0,
             origins);
+  }
+
+  @Test
+  void servesTheDiagnostics() throws IOException {
+    try (var body = gateway.getUri().resolve("/.sowatch/diagnostics").toURL().openStream()) {
+      assertThat(body).hasContent("[\"record\"]");
+    }
   }
 
   @AfterEach

@@ -243,6 +243,7 @@ class OpenApiTest {
                       0)));
           assertThat(reply.get().list()).as("the list of %s", reply).isNotNull();
         });
+    callRoutes("GET /v1/titles/film/explanation?peer_id=" + VIEWER_ID);
     Usage usage = createUsage(reply.get().list().assignments().getFirst().ticket().leaseId());
     Stamp stamp = findStamp(reply.get());
     sendExchange(

@@ -1,6 +1,7 @@
 package com.sowatch.core.ranking;
 
 import com.sowatch.alto.Topology;
+import com.sowatch.core.flat.Rows;
 import com.sowatch.core.index.Indexes;
 import com.sowatch.core.member.Members;
 import com.sowatch.core.state.MemberTables;
@@ -8,7 +9,9 @@ import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.ServerAddress;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ranks sources for a viewer that is no member, for operators and descriptors. Reserves nothing.
@@ -50,6 +53,31 @@ public final class RankingInspector {
     } finally {
       members.removeMember(viewer);
     }
+  }
+
+  /** Returns null unless this leader has had an exchange of that viewer. */
+  public @Nullable ViewerState findViewer(long peerId, int titleId, long nowMs) {
+    int viewer = members.findMember(peerId);
+    if (viewer == Rows.NONE || members.isServer(viewer) || !tables.sessions.isHeard(viewer)) {
+      return null;
+    }
+    List<String> sourceIds = new ArrayList<>();
+    for (int lease = tables.leases.getFirst(viewer);
+        lease != Rows.NONE;
+        lease = tables.leases.getNext(lease)) {
+      sourceIds.add(Long.toString(members.getPeerId(tables.leases.getSource(lease))));
+    }
+    return new ViewerState(
+        members.getEndpoint(viewer, 0),
+        tables.paths.getViewerClass(viewer, nowMs),
+        nowMs - tables.sessions.getLastExchangeMs(viewer),
+        indexes.swarms().isInCohort(viewer),
+        !indexes.swarms().isServerOnly(viewer, titleId),
+        members.getWatchedTitleId(viewer) == titleId,
+        tables.playbacks.getFetchedTitleId(viewer) == titleId
+            ? tables.playbacks.getFetchedPiece(viewer)
+            : 0,
+        sourceIds);
   }
 
   public List<ServerAddress> findServers(

@@ -20,6 +20,7 @@ import com.sowatch.core.member.Members;
 import com.sowatch.core.member.SessionGuard;
 import com.sowatch.core.ranking.Explanation;
 import com.sowatch.core.ranking.ServerInspector;
+import com.sowatch.core.ranking.ViewerState;
 import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.LocalityKey;
 import com.sowatch.core.routing.RoutingTable;
@@ -379,6 +380,11 @@ public final class Shard {
   public Explanation explain(
       Endpoint address, Reachability reachability, int titleId, int piece, long nowMs) {
     return services.inspector.explain(address, reachability, titleId, piece, nowMs);
+  }
+
+  /** Returns null for an unknown viewer. */
+  public @Nullable ViewerState findViewer(long peerId, int titleId, long nowMs) {
+    return services.inspector.findViewer(peerId, titleId, nowMs);
   }
 
   /**

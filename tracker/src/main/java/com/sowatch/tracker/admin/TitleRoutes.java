@@ -2,6 +2,7 @@ package com.sowatch.tracker.admin;
 
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.sowatch.admin.CatalogueEntry;
@@ -13,6 +14,7 @@ import com.sowatch.admin.TitleRecord;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ranking.Explanation;
 import com.sowatch.core.ranking.ServerState;
+import com.sowatch.core.ranking.ViewerState;
 import com.sowatch.core.routing.LocalityKey;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.http.Access;
@@ -66,6 +68,7 @@ public final class TitleRoutes {
   private final ControlPlane control;
   private final Catalogue catalogue;
   private final ReplacedTitles replacedTitles;
+  private final ViewerFinder viewers;
   private final Supplier<Topology> topology;
 
   private record Query(
@@ -81,11 +84,16 @@ public final class TitleRoutes {
    * first.
    */
   public record ShardExplanation(
-      int shardId, int leaderId, Explanation ranking, List<FleetStatus.Server> servers) {}
+      int shardId,
+      int leaderId,
+      Explanation ranking,
+      List<FleetStatus.Server> servers,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewerState viewer) {}
 
   public TitleRoutes(ControlPlane control, DataPlane dataPlane, Supplier<Topology> topology) {
     this.control = control;
     this.topology = topology;
+    viewers = new ViewerFinder(control, dataPlane);
     catalogue = new Catalogue(control.getStore());
     replacedTitles =
         new ReplacedTitles(
@@ -237,25 +245,54 @@ public final class TitleRoutes {
   }
 
   private ShardExplanation explainTitle(HttpCall call) throws IOException, InterruptedException {
-    call.checkQueryNames(List.of("address", "piece", "reachability"));
+    call.checkQueryNames(List.of("address", "peer_id", "piece", "reachability"));
     Title title = Routes.requireTitle(catalogue, call).title();
+    String pieceText = call.getQueryParameter("piece");
+    int piece =
+        pieceText == null
+            ? 0
+            : (int) Routes.parseNumber("piece", pieceText, 0, title.getPieceCount() - 1);
+    String peerIdText = call.getQueryParameter("peer_id");
+    if (peerIdText != null) {
+      ViewerFinder.Match match =
+          viewers.findViewer(
+              Routes.parseNumber("peer_id", peerIdText, 0, Long.MAX_VALUE), title.id());
+      ViewerState viewer = match.state();
+      Reachability reachability =
+          call.getQueryParameter("reachability") == null
+              ? viewer.reachability()
+              : parseReachability(call);
+      return explainQuery(
+          new Query(
+              match.shardId(),
+              viewer.address(),
+              title.id(),
+              pieceText == null ? viewer.piece() : piece,
+              reachability,
+              false),
+          viewer);
+    }
     Endpoint address = parseAddress(call);
-    String pieceText = Objects.requireNonNullElse(call.getQueryParameter("piece"), "0");
-    int piece = (int) Routes.parseNumber("piece", pieceText, 0, title.getPieceCount() - 1);
     Topology map = topology.get();
     long localityKey =
         LocalityKey.computeKey(map, map.findGroup(address.addressHigh(), address.addressLow()), 0);
     int shardId = control.getRouting().findShard(title.id(), localityKey);
-    int leaderId = requireLeader(shardId);
-    var query = new Query(shardId, address, title.id(), piece, parseReachability(call), false);
+    return explainQuery(
+        new Query(shardId, address, title.id(), piece, parseReachability(call), false), null);
+  }
+
+  private ShardExplanation explainQuery(Query query, @Nullable ViewerState viewer)
+      throws InterruptedException {
+    int leaderId = requireLeader(query.shardId);
     return new ShardExplanation(
-        shardId,
+        query.shardId,
         leaderId,
         control.getRpc().callNode(leaderId, EXPLAIN, query),
         Stream.of(control.getRpc().callNode(leaderId, LIST_HOLDERS, query))
             .map(FleetMonitor::describeServer)
             .sorted(FleetMonitor.SERVER_ORDER)
-            .toList());
+            .toList(),
+        viewer);
   }
 
   private TitleSplit splitTitle(HttpCall call, WriteGuard guard)
