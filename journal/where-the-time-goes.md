@@ -39,7 +39,7 @@ Commit 9fb4fcece on AMD EPYC of the fourth generation, run 2 below. The steady s
 | Start, until the ports listen | 4.6 | 5.4 | Slower machines. All were ready at 8.5 s, after `cluster init` |
 | The first map, from the start of its upload | 27.1 | 27.4 | One tracker parses all 36 million costs while the others wait |
 | Join wave, until 95% of the viewers have joined | 115 | 118 | The workload spreads the joins over 120 s. At twice that rate (run 1), single shards' threads saturated |
-| A tracker's power loss, until its two shards are served | 0.9 | 1.1 | The election takes 0.5 s, and loading 480,000 to 550,000 records 0.4 to 0.6 s |
+| A tracker's power loss, until its two shards are served | 1.3 | 1.5 | The election takes 0.9 s, and loading 480,000 to 550,000 records 0.4 to 0.6 s |
 | A zone's, until its seven shards are served | 1.3 | 1.4 | The same. It had seven because of earlier moves for load |
 | Either, until the load is normal | Never | Never | [The collapse](send-throttle.md) |
 
