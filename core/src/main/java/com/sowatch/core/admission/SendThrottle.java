@@ -22,7 +22,12 @@ public final class SendThrottle {
   /** A stall of the device drops everything for a period, whatever the rate. */
   private static final double MAX_DECREASE = 0.15;
 
-  private static final double INCREASE = 0.01;
+  // The increase of a period grows with the time since the last decrease.
+  private static final double INCREASE_STEP = 0.002;
+  private static final double MAX_INCREASE = 0.05;
+
+  /** Of the device's packets. Below it, fewer replies would only leave room for a bulk transfer. */
+  private static final double MIN_REPLY_SHARE = 0.7;
 
   /** Over the sent rate, at a loss. If only bursts caused it, spacing them is enough. */
   private static final double MAX_HEADROOM = 1.5;
@@ -30,7 +35,7 @@ public final class SendThrottle {
   /** Datagrams a second. An idle tracker's rate says nothing about its device. */
   private static final int MIN_RATE = 200;
 
-  /** Of the received rate. It bounds the harm if other traffic causes the drops. */
+  /** Of the received rate. It bounds the harm if the drops have another cause than the rate. */
   private static final double MIN_RATE_SHARE = 0.4;
 
   // Between these waits, the discarded share rises from 0 to 1. A list request is repeated at 100.
@@ -43,6 +48,7 @@ public final class SendThrottle {
   private final MovingRate receivedRate = new MovingRate(RATE_WINDOW_MS);
   private int periodSentCount;
   private int periodReceivedCount;
+  private double increase;
   private double maxPerSecond = Double.POSITIVE_INFINITY;
 
   /** When the reserved datagrams will have left. */
@@ -56,10 +62,14 @@ public final class SendThrottle {
     periodSentCount = 0;
     periodReceivedCount = 0;
     double loss = (double) droppedCount / Math.max(MIN_PACKET_COUNT, sentCount + droppedCount);
-    double newRate =
+    boolean isCongested =
         loss > TOLERATED_LOSS
+            && rate * PERIOD_MS / 1_000 >= MIN_REPLY_SHARE * (sentCount + droppedCount);
+    increase = isCongested ? 0 : Math.min(increase + INCREASE_STEP, MAX_INCREASE);
+    double newRate =
+        isCongested
             ? Math.min(maxPerSecond, MAX_HEADROOM * rate) * (1 - Math.min(loss, MAX_DECREASE))
-            : maxPerSecond * (1 + INCREASE);
+            : maxPerSecond * (1 + increase);
     maxPerSecond =
         Math.max(newRate, Math.max(MIN_RATE, MIN_RATE_SHARE * receivedRate.getPerSecond()));
   }

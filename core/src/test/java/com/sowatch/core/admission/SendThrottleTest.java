@@ -40,16 +40,21 @@ class SendThrottleTest {
   @Test
   void recoversOnceTheDeviceDoes() {
     runTraffic(100_000, 60_000, 0, 5);
-    runTraffic(100_000, 200_000, 0, 7);
+    runTraffic(100_000, 200_000, 0, 3);
 
     assertThat(runTraffic(100_000, 200_000, 0, 1)).isEqualTo(100_000);
   }
 
   @Test
-  void lossFromOtherTrafficLeavesPartOfTheRequestsAnswered() {
-    runTraffic(100_000, 200_000, 5_000, 10);
+  void lossOfABulkTransferHoldsNoReply() {
+    assertThat(runTraffic(100_000, 200_000, 5_000, 10)).isEqualTo(100_000);
+  }
 
-    assertThat(runTraffic(100_000, 200_000, 5_000, 10)).isGreaterThan(39_000);
+  @Test
+  void lossAtAnyRateLeavesPartOfTheRequestsAnswered() {
+    runTraffic(100_000, 200_000, 500, 10);
+
+    assertThat(runTraffic(100_000, 200_000, 500, 10)).isGreaterThan(39_000);
   }
 
   /** Returns the mean rate of replies. Rates are for each second. */

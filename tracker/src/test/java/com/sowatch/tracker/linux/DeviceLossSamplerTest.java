@@ -31,6 +31,7 @@ class DeviceLossSamplerTest {
     Files.writeString(file, COUNTERS.formatted(1_000, 900, 0));
     sampler.sampleLoss();
     Files.writeString(file, COUNTERS.formatted(2_000, 900, 500));
+    throttle.reserveDatagrams(1_000, 0);
     sampler.sampleLoss();
     assertThat(isThrottling()).isFalse();
 
