@@ -37,6 +37,17 @@ The signal is the kernel's count of dropped packets, which no client can fake, a
 
 A policer outside the machine stays invisible to it, if it drops only replies. `admission_limit` covers that.
 
+## On real machines
+The collapse ended ([run 3](where-the-time-goes.md#runs)), on other machines and with changes to placement too. That run and the next showed three faults of the first version, 69c42da3a:
+
+| Fault | Change | Its own gain in `sim` |
+|---|---|---|
+| A replica's catch-up filled the device. The throttle took that for its own excess, and viewers were paced for 30 s | It lowers the rate only if replies are 70% of the packets | Not modelled |
+| After a steal had ended, the rate grew by only a tenth each second, while discards tripled the requests | The growth accelerates, to 5% a period | At 1.55, 69 expiries for 129. At 0.95, a rise of 7.7 points for 17.5 |
+| The estimator disproved the limit, because the throttle's rate varies, or blamed slow commits. Trackers discarded 30% and paced nobody | Neither happens while the throttle discards | A crowd of half the viewers and a kill, at 1.25: seed 1 ends with 1,090 exchanges a second for 2,400, but its long pace expires 10,000 peers for 2,900 in the last 40 s. Seed 2 recovered without the change |
+
+In overload, 29% of all exchanges were retries at a successor, and their redirects. Not answering those while throttled changed nothing in `sim`, because the successor was seldom the throttled tracker. It was not committed.
+
 ## Followers that discarded their redirects
 A thread that leads nothing discards viewers' datagrams while a leader's thread gets under 85% of the time that it is busy. That was meant for [one core](overload.md). On 8 vCPUs, a hypervisor's steal had the same signature while five were idle.
 After each move of a shard, its old tracker then dropped 10,000 to 37,000 datagrams a second that should have told clients of the new leader. The rule now applies only with fewer processors than serving threads.

@@ -236,7 +236,9 @@ public final class AdmissionController {
     if (isSaturated) {
       retriesExplainedUntilMs = nowMs + Timing.REPLY_TIMEOUT_MS;
     }
-    if (nowMs < retriesExplainedUntilMs) {
+    // Behind a saturated device, slow commits are themselves a sign of the packet limit.
+    sample.isThrottled = node.sendThrottle.isSaturated(nowMs);
+    if (nowMs < retriesExplainedUntilMs && !sample.isThrottled) {
       sample.retryCount = 0;
     }
     Admission shared = node.addSample(sample, nowMs);

@@ -79,6 +79,9 @@ final class PacketLimitEstimator {
   private long lossyServerExchangeCount;
   private long lossyServerRetryCount;
 
+  /** The loss is then known to be that of a limit. */
+  private boolean isThrottled;
+
   private long highRateMs;
   private long nextDismissalMs = Long.MIN_VALUE;
 
@@ -115,6 +118,7 @@ final class PacketLimitEstimator {
     period.retryCount += sample.retryCount;
     period.serverUrgentCount += sample.serverUrgentCount;
     period.serverRetryCount += sample.serverRetryCount;
+    isThrottled = sample.isThrottled;
     long elapsedMs = nowMs - periodStartMs;
     if (elapsedMs < PERIOD_MS) {
       return;
@@ -173,7 +177,7 @@ final class PacketLimitEstimator {
       measuredLoss = detector.getLoss();
     } else if (lowRateMs >= SETTLING_MS) {
       // With more loss than before, the limit has fallen, and the next period measures it again.
-      if (detector.isLossAbove(measuredLoss + TOLERANCE)) {
+      if (isThrottled || detector.isLossAbove(measuredLoss + TOLERANCE)) {
         measuredMs = 0;
       } else {
         disproveLimit(rate, nowMs);

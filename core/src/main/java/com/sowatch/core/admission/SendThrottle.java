@@ -49,6 +49,7 @@ public final class SendThrottle {
   private int periodSentCount;
   private int periodReceivedCount;
   private double increase;
+  private volatile long saturatedUntilMs = Long.MIN_VALUE;
   private double maxPerSecond = Double.POSITIVE_INFINITY;
 
   /** When the reserved datagrams will have left. */
@@ -92,7 +93,16 @@ public final class SendThrottle {
 
   /** Returns the share of the viewers' requests to discard now. */
   public synchronized double getDiscardedShare(long nowMs) {
-    return Math.clamp(
-        (idleMs - nowMs - MIN_DISCARD_WAIT_MS) / (MAX_DISCARD_WAIT_MS - MIN_DISCARD_WAIT_MS), 0, 1);
+    double share =
+        (idleMs - nowMs - MIN_DISCARD_WAIT_MS) / (MAX_DISCARD_WAIT_MS - MIN_DISCARD_WAIT_MS);
+    if (share > 0) {
+      saturatedUntilMs = nowMs + RATE_WINDOW_MS;
+    }
+    return Math.clamp(share, 0, 1);
+  }
+
+  /** Returns whether requests have just been discarded. */
+  public boolean isSaturated(long nowMs) {
+    return nowMs < saturatedUntilMs;
   }
 }

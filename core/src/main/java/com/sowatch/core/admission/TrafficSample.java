@@ -3,6 +3,10 @@ package com.sowatch.core.admission;
 /** Counts the exchanges of one thread since its last cycle. */
 final class TrafficSample {
   int exchangeCount;
+
+  /** Whether the tracker itself was discarding requests for its {@link SendThrottle}. */
+  boolean isThrottled;
+
   int serverExchangeCount;
   int admittedJoinCount;
   int refusedJoinCount;

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 class PacketLimitEstimatorTest {
   private final PacketLimitEstimator estimator = new PacketLimitEstimator(0);
   private long nowMs;
+  private boolean isThrottled;
 
   @BeforeEach
   void startWithoutLoss() {
@@ -102,6 +103,17 @@ class PacketLimitEstimatorTest {
 
     runFor(100, 1_000, 0.3);
     assertThat(estimator.getLimit()).isInfinite();
+  }
+
+  @Test
+  void lossFromTheSendThrottleIsNeverIgnored() {
+    isThrottled = true;
+    runFor(20, 1_000, 0);
+    runFor(5, 1_000, 0.3);
+
+    runFor(15, 700, 0.3);
+
+    assertThat(estimator.getLimit()).isBetween(690.0, 750.0);
   }
 
   @Test
@@ -222,6 +234,7 @@ class PacketLimitEstimatorTest {
       sample.exchangeCount = exchangesPerSecond / 4;
       sample.urgentCount = sample.exchangeCount / 4;
       sample.retryCount = (int) (loss * sample.urgentCount);
+      sample.isThrottled = isThrottled;
       nowMs += 250;
       estimator.addSample(sample, nowMs);
     }
