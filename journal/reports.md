@@ -27,3 +27,15 @@ The options that lost were rejected by reasoning, and not built.
 - A title's bytes from before it got a row are in `(other)`.
 
 A title that stays open while paused lowers the rebuffering share.
+
+## Results
+Agreement within 1% through a failover is not shown yet. There was one run: `steady` in `cluster` mode at scale 0.002, with 4,002 viewers, three real trackers and a real Prometheus on two busy cores. Scrapes were 5 s apart. The busiest tracker was killed at 70 s, and returned at 130 s. The run is void, since its generator lagged by up to 27 s.
+
+| Scored seconds | Reported bytes against the lab's | |
+|---|---|---|
+| 10 to 220 | +9% to +11%, by the delay allowed for reports | Both these and the trackers' older counters show a burst in the first 50 s, probably the generator catching up |
+| 50 to 230, chosen after seeing that | -1.6%: 334.2 of 339.7 GB | About 4 GB are missing in the 10 s of the kill. A longer period dilutes that, and a longer scrape interval adds to it |
+
+The report named the gap. Closing it needs counts that survive a tracker, such as in the shard's log.
+
+The counters of one report and one delivery took 45 to 50 ns in a warm loop, with 90 ISPs and 40,000 titles, against 7.5 to 9 µs for an exchange in a shard. Decoding and decrypting 40 more bytes, cache misses and scrapes were not measured. `tools/benchmark-shard` replays without an observer, so it would not include the counters.

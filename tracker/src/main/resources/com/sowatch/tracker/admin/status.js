@@ -192,7 +192,7 @@ function createPlot({ start, end, gaps, timeline }, [heading, member, format]) {
     ...gaps.map((gap) => createSvgElement("rect", { x: getX(gap.start), width: getX(gap.end) - getX(gap.start), height: 100 })),
     ...timeline[0].rows.map(createLine),
   );
-  return createElement("figure", [createElement("figcaption", `${heading}, 0 to ${format(maxValue)} a step`), plot]);
+  return createElement("figure", [createElement("figcaption", `${heading}, 0 to ${format(maxValue)}${member.endsWith("_bytes") ? " a step" : ""}`), plot]);
 }
 
 function buildReportQuery() {
