@@ -334,6 +334,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [forked-log: a returning replica keeps the log of a lost history](bugs/forked-log.md)
 - [slow-pre-vote: no new leader while the surviving disks are slow](bugs/slow-pre-vote.md)
 - [old-fork: a fork of the control table is not detected after 16 terms](bugs/old-fork.md)
+- [first-revocation-poll: a new account service granted a revoked subject](bugs/first-revocation-poll.md)
 - [forked-shard-log: replicas of two histories serve one shard](bugs/forked-shard-log.md)
 - [founding-1: a second founding's maps replace the first's](bugs/founding-1.md)
 - [founding-2: leftover trackers acknowledge writes beside a restored cluster](bugs/founding-2.md)

@@ -13,7 +13,7 @@ from protocol.grants import issue_access_pass
 from protocol.messages import ZERO_STAMP
 from clients import SO_RCVBUFFORCE
 
-FIRST_STORM_VIEWER_ID = 6 << 60
+FIRST_STORM_VIEWER_ID = 2 << 60
 WORKER_COUNT = 2
 DRAIN_SECONDS = 4
 

@@ -16,7 +16,8 @@ from protocol.encoding import Endpoint, Holding, Message
 from protocol.json_messages import decode_json_reply, encode_json_exchange
 from protocol.messages import ZERO_STAMP
 
-FIRST_VIEWER_ID = 7 << 60
+# Consecutive ids from 2^62 would be the devices of one subject.
+FIRST_VIEWER_ID = 3 << 60
 LEASE_SECONDS = 30
 MAX_DATAGRAM_BYTES = 2048
 LEADER_SEARCH_REASONS = ("NOT_LEADER", "NO_QUORUM")

@@ -70,6 +70,7 @@ public final class AdminClient implements AutoCloseable {
       new TrackerClock(InstantSource.system(), MonotonicClock::readMs);
   private volatile List<URI> urls;
   private volatile URI preferredUrl;
+  private volatile boolean hasReachedTracker;
 
   /** Creates a client that asks {@code credential} for the bearer text of each request. */
   public AdminClient(AdminSettings settings, Supplier<String> credential) throws IOException {
@@ -231,6 +232,11 @@ public final class AdminClient implements AutoCloseable {
     connections.preferNextTarget(preferredUrl);
     List<URI> current = urls;
     preferredUrl = current.get((current.indexOf(preferredUrl) + 1) % current.size());
+  }
+
+  /** Returns whether any request has succeeded. */
+  public boolean hasReachedTracker() {
+    return hasReachedTracker;
   }
 
   /** Returns the trackers' time, as this client's responses have shown it. */
@@ -470,6 +476,7 @@ public final class AdminClient implements AutoCloseable {
         throw readError(response);
       }
       connections.preferTarget(target);
+      hasReachedTracker = true;
       return response;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

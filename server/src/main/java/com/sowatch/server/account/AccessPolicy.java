@@ -25,4 +25,8 @@ interface AccessPolicy {
   /** Authorizes a descriptor. {@code viewer} is the caller's authentic, unexpired credential. */
   Entitlement authorizeDescriptor(HttpCall call, Token viewer)
       throws HttpError, InterruptedException;
+
+  static HttpError rejectRevokedId() {
+    return new HttpError(401, "the credential's peer id is revoked; get a new credential");
+  }
 }

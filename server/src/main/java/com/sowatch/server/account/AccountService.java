@@ -70,6 +70,7 @@ public final class AccountService implements AutoCloseable {
   private final ViewerAuthenticator authenticator;
   private final AccessPolicy access;
   private final CatalogueFollower catalogue;
+  private final RevocationFollower revocations;
   private final LocationCache locations;
   private final WithdrawalProbe withdrawalProbe;
   private final OriginRoutes origins;
@@ -90,8 +91,7 @@ public final class AccountService implements AutoCloseable {
     catalogue =
         resources.push(
             new CatalogueFollower(admin, findFollowerId(), resolveStateFile("catalogue")));
-    var revocations =
-        resources.push(RevocationFollower.start(admin, resolveStateFile("catalogue")));
+    revocations = resources.push(RevocationFollower.start(admin, resolveStateFile("catalogue")));
     LoginConfig login = config.login();
     JwksCache jwks =
         login == null ? null : resources.push(JwksCache.start(login, resolveStateFile("jwks")));
@@ -288,6 +288,10 @@ public final class AccountService implements AutoCloseable {
             : proxies.findClientAddress(
                 call.getRemoteAddress().getAddress(), call::findRequestHeader);
     TitleLocation location = locateTitle(call, name, address);
+    revocations.awaitFirstUpdate(); // A new service can locate a title before it has polled them.
+    if (revocations.getSubjects().containsPeer(viewer.peerId())) {
+      throw AccessPolicy.rejectRevokedId();
+    }
     CatalogueEntry entry = location.entry();
     entitlement.checkTitle(entry.name()); // The request's id may be another title's.
     long expiryEpochSecond =

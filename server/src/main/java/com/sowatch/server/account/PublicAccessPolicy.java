@@ -31,7 +31,7 @@ final class PublicAccessPolicy implements AccessPolicy {
   @Override
   public Entitlement authorizeDescriptor(HttpCall call, Token viewer) throws HttpError {
     if (revokedSubjects.get().containsPeer(viewer.peerId())) {
-      throw new HttpError(401, "the credential's peer id is revoked; get a new credential");
+      throw AccessPolicy.rejectRevokedId();
     }
     return new Entitlement(viewer.peerId(), _ -> true);
   }

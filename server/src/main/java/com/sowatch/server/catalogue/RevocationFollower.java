@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +31,10 @@ public final class RevocationFollower implements AutoCloseable {
   private static final int MIN_POLL_INTERVAL_MS = 3_000;
   private static final int MAX_POLL_INTERVAL_MS = 5_000;
 
-  /** The next poll tells the trackers that the copy is stored, for which an operator waits. */
-  private static final int CONFIRMATION_DELAY_MS = 500;
+  /** Until the first update, and before the poll that confirms a stored copy to an operator. */
+  private static final int SHORT_POLL_INTERVAL_MS = 500;
+
+  private static final int FIRST_UPDATE_TIMEOUT_MS = 2_000;
 
   /** {@code version} is empty unless {@code revocations} are exactly those of a current tracker. */
   private record Copy(String version, long sequence, List<Revocation> revocations) {}
@@ -39,6 +43,7 @@ public final class RevocationFollower implements AutoCloseable {
   private final @Nullable StoredCopy<Copy> file;
   private final LogThrottle throttle = new LogThrottle();
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
+  private final CountDownLatch firstUpdate = new CountDownLatch(1);
   private volatile RevokedSubjects subjects = RevokedSubjects.NONE;
 
   // Owned by the polling thread.
@@ -67,6 +72,17 @@ public final class RevocationFollower implements AutoCloseable {
     return subjects;
   }
 
+  /**
+   * Waits for the first update since the start, unless no tracker has been reached. After one
+   * timeout, no caller waits again.
+   */
+  public void awaitFirstUpdate() throws InterruptedException {
+    if (admin.hasReachedTracker()
+        && !firstUpdate.await(FIRST_UPDATE_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+      firstUpdate.countDown();
+    }
+  }
+
   @Override
   public void close() {
     thread.interrupt();
@@ -86,6 +102,7 @@ public final class RevocationFollower implements AutoCloseable {
         Copy previous = copy;
         try {
           pollRevocations();
+          firstUpdate.countDown();
         } catch (IOException | RuntimeException e) {
           if (!thread.isInterrupted() && throttle.tryAcquire()) {
             LOGGER.warn("Cannot learn of revoked subjects: {}", e.getMessage());
@@ -99,8 +116,8 @@ public final class RevocationFollower implements AutoCloseable {
           file.startFlush();
         }
         Thread.sleep(
-            isChanged
-                ? CONFIRMATION_DELAY_MS
+            isChanged || firstUpdate.getCount() > 0
+                ? SHORT_POLL_INTERVAL_MS
                 : ThreadLocalRandom.current().nextInt(MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS));
       }
     } catch (InterruptedException e) {
