@@ -50,6 +50,17 @@ final class Pacer {
   /** A higher demand over the capacity is more likely the error of a cold start's measurement. */
   private static final int MAX_ROUND_LOAD = 4;
 
+  /** This queue stops the joins and slows the peers without a demand, but paces nobody. */
+  private static final int SHORT_QUEUE_MS = BURST_MS + 2_000;
+
+  // Near the capacity, repetitions absorb a saturation of the first length, and a short queue one
+  // of the second. A whole round would halve the load. See journal/bugs/K15.md.
+  private static final double MAX_BURST_ROUND_COUNT = 0.25;
+  private static final double MAX_SLIGHT_ROUND_COUNT = 1.5;
+
+  /** A pace of under a round also falls by this multiple of the spare time. */
+  private static final int RELEASE_FACTOR = 2;
+
   private static final double MIN_LASTING_ROUND_COUNT = 0.1;
   private static final int LOAD_WINDOW_MS = 2_000;
   private static final int SATURATION_WINDOW_MS = 4_000;
@@ -115,6 +126,7 @@ final class Pacer {
       viewerDemand = viewerRate.getPerSecond();
       saturatedMs = 0;
       reservedRoundMs = 0;
+      releaseUnusedTime(capacity, elapsedMs);
     }
     // An idle resource has no queue, whatever a burst, as after a pause, has reserved.
     // After a lasting saturation, a lull is only the gap before the first paced viewers return.
@@ -177,11 +189,24 @@ final class Pacer {
       queueMs -= Math.max(0, reservedRoundMs - roundMs);
       reservedRoundMs = Math.min(reservedRoundMs, roundMs);
     }
-    // Near the capacity, a saturation of under half a round is a burst that repetitions absorb.
-    boolean isLasting = roundMs > 1.2 * members.getRoundMs() || saturatedRoundCount > 0.5;
+    boolean isLasting =
+        roundMs > 1.2 * members.getRoundMs() || saturatedRoundCount > MAX_SLIGHT_ROUND_COUNT;
     if (isLasting && queueMs < BURST_MS + roundMs) {
       queueMs = BURST_MS + roundMs;
       reservedRoundMs = roundMs;
+    } else if (saturatedRoundCount > MAX_BURST_ROUND_COUNT) {
+      queueMs = Math.max(queueMs, SHORT_QUEUE_MS);
+    }
+  }
+
+  /**
+   * A pace of under a round delays only some members, so the others never use the times that the
+   * queue holds for them. At 90% of the capacity it would otherwise last over ten times its length.
+   */
+  private void releaseUnusedTime(double capacity, long elapsedMs) {
+    if (queueMs > SHORT_QUEUE_MS && queueMs < BURST_MS + members.getRoundMs()) {
+      double rate = viewerRate.getPerSecond() + serverRate.getPerSecond();
+      queueMs -= RELEASE_FACTOR * elapsedMs * Math.max(0, 1 - rate / (MEMBER_LOAD * capacity));
     }
   }
 

@@ -123,6 +123,28 @@ class PacerTest {
   }
 
   @Test
+  void saturationOfOneRoundNearTheCapacityStopsOnlyTheJoins() {
+    runLongIntervals(950, Double.POSITIVE_INFINITY, false, 60);
+
+    runLongIntervals(950, 1_000, true, 10);
+
+    assertThat(maxPaceMs).isZero();
+    assertThat(admission.queueMs()).isGreaterThanOrEqualTo(2_000);
+    assertThat(admission.joinsPerSecond()).isLessThanOrEqualTo(20);
+  }
+
+  @Test
+  void paceThatDelaysNoMemberEndsSoonAfterTheSaturation() {
+    runLongIntervals(850, Double.POSITIVE_INFINITY, false, 60);
+    runLongIntervals(850, 870, true, 16);
+    assertThat(admission.paceMs()).isGreaterThan(10_000);
+
+    runLongIntervals(850, 1_000, false, 35);
+
+    assertThat(admission.paceMs()).isZero();
+  }
+
+  @Test
   void paceOfBurstWhoseSendersNeverReturnEndsWithinSeconds() {
     var sample = new TrafficSample();
     sample.exchangeCount = 30_000;
@@ -246,6 +268,18 @@ class PacerTest {
     }
 
     assertThat(admission.paceMs()).isGreaterThan(10_000);
+  }
+
+  /** Adds the exchanges of members whose round is 10 s, at a rate that no pace changes. */
+  private void runLongIntervals(int rate, double limit, boolean isSaturated, int secondCount) {
+    var sample = new TrafficSample();
+    sample.exchangeCount = rate / CYCLES_PER_SECOND;
+    sample.intervalCount = sample.exchangeCount;
+    sample.intervalSumMs = sample.exchangeCount * 10_500;
+    for (int end = cycle + secondCount * CYCLES_PER_SECOND; cycle < end; cycle++) {
+      admission = pacer.addSample(sample, limit, isSaturated, (cycle + 1L) * CYCLE_MS);
+      maxPaceMs = Math.max(maxPaceMs, admission.paceMs());
+    }
   }
 
   private void addMembers(int count) {
