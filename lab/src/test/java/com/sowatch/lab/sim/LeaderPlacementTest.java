@@ -64,7 +64,7 @@ class LeaderPlacementTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "4, true"})
-  void restartsInQuickSuccessionOverloadOnlyColdTrackers(int coldCostFactor, boolean isPaced)
+  void restartsInQuickSuccessionOverloadOnlyColdTrackers(int coldCostFactor, boolean isOverloaded)
       throws IOException {
     Measurements run =
         runScenario(
@@ -75,7 +75,9 @@ class LeaderPlacementTest {
                         .formatted(5 + 7 * index, index))
                 .collect(Collectors.joining(",")));
 
-    assertThat(run.getTotal(Metric.PACED_REPLIES) > 0).isEqualTo(isPaced);
+    // A brief saturation discards heartbeats, and may end before it is paced.
+    assertThat(run.getTotal(Metric.PACED_REPLIES) + run.getTotal(Metric.PEER_EXPIRIES) > 0)
+        .isEqualTo(isOverloaded);
   }
 
   private static long sumSeries(Measurements run, Metric metric) {
