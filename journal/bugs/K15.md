@@ -41,6 +41,25 @@ and any such change can make a seed fail again. Seed 200198 showed [another bug]
 
 **A fifth cause, after hints.** Seeds 100067 and 100200 again ended with 14 to 21% paced. At about 100 exchanges a second, joins filled 90% of the CPU, and the random bursts above that reached the packet limit. Not reserving a round
 while a crowd waits did not help (17 and 25%). Joins now leave two standard deviations of the arrivals free, and a viewer that is already watching in the shard is no join. The six seeds pass with both; the two were not tried apart.
-No range of seeds has been run since, so the bug stays open until one has.
 
-**Tests.** `HeldExchangesTest.slightExcessOfPeersWithoutADemandPacesNobody`, `PacerTest.waitingCrowdReplacesNoViewerUnderAShortPace`, and the six loaded seeds of `FaultScheduleTest`.
+**A sixth cause, from each thread's queue every 3 s: a limit cycle.** A tracker near its packet limit lost datagrams in a burst of about 5 s. The pacer answered this excess of a few percent with a whole round, 9 s, which cut the load by a third or more.
+The queue then drained only by the spare capacity, in 20 to 40 s, although a pace below the members' interval delays few of them. Once it had drained, the next burst began the cycle again.
+
+Near the capacity, a saturation of up to 1.5 rounds now gets a queue of 2 s, which stops the joins and paces nobody. A pace of under a round drains three times as fast. `sim` was used throughout; neither change has run on real trackers.
+
+| Failed runs; mean paced in the last 30 s | 100067 and 100013, 8 worlds each | Those and the other five test seeds, 8 worlds each | 100067, 24 worlds |
+|---|---|---|---|
+| Before | 8 of 16; 11.6% | 8 of 56; 3.3% | 7 of 24; 5.9% |
+| The short queue alone | 4; 5.4% | | |
+| The faster drain alone | 2; 2.3%, and 4 with a slightly different formula | 4; 1.7% | |
+| Both | 3; 5.0% | 3; 1.5% | 0; 0.1% |
+
+The changes were chosen on these timelines. Of seeds 100001 to 100100, one failed before and none after, on builds that also differ in unrelated commits. No run had a violation.
+**Wrong guess:** from 16 runs, the drain alone looked sufficient. Its traces still had the cycle.
+
+**Cost.** Unanswered needs rose by 1% over the 56 runs, and by 6% over the 24. Cold trackers that are saturated for a few seconds no longer pace, so `LeaderPlacementTest` also counts their expired peers as an overload; both builds expire 39.
+
+**What remains.** All three remaining failures have the timeline of 100013. In the two that were traced, the admitted viewers' demand is at the tracker's true limit, a sixth of it refused joins, and the pace stays at 4 to 5 s.
+Many repeated joins, which are never refused, arrive during its 18% of loss; whether they cause the excess was not tested. Which seeds fail changes with any change of the ranking, so no expected failure can pin one.
+
+**Tests.** `HeldExchangesTest.slightExcessOfPeersWithoutADemandPacesNobody`, `PacerTest.waitingCrowdReplacesNoViewerUnderAShortPace`, `saturationOfOneRoundNearTheCapacityStopsOnlyTheJoins` and `paceThatDelaysNoMemberEndsSoonAfterTheSaturation`, and the six loaded seeds of `FaultScheduleTest`.
