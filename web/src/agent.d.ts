@@ -123,7 +123,7 @@ declare module "sowatch-agent" {
     leave(): void;
     decodeMessage(plaintext: Int8Array): MessageHandle | null;
     onMessage(message: MessageHandle): void;
-    awaitBytes(readerId: number, position: number, endPosition: number, isStarved: boolean): void;
+    awaitBytes(readerId: number, position: number, endPosition: number, bufferMs: number): void;
     recordRead(position: number, byteCount: number): void;
     closeReader(readerId: number, lastPosition: number): void;
     onTransferFailed(transfer: TransferHandle, isRefused: boolean): void;

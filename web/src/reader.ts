@@ -12,9 +12,6 @@ const STALL_TIMEOUT_MS = 8_000;
 
 const CHECK_INTERVAL_MS = 500;
 
-/** With less in its buffer, a player gets further slots, from servers if necessary. */
-const STARVED_BUFFER_SECONDS = 1;
-
 /** One request of the player. `endOffset` is exclusive. */
 export interface ReadRequest {
   offset?: number | undefined;
@@ -53,7 +50,8 @@ export class TitleReader {
   private async readTail(start: number, output: Bytes, request: ReadRequest): Promise<void> {
     const { manifest, memory, cache, tree, driver } = this.parts;
     const readerId = ++this.latestReaderId;
-    const startMs = performance.now();
+    // The agent may wait for a peer until the buffer runs low.
+    const startMs = performance.now() + Math.max(0, measureBufferMs(request.media));
     const end = start + output.length;
     const removeListener = addAbortListener(request.signal, () => memory.notifyReaders());
     let position = start;
@@ -83,7 +81,7 @@ export class TitleReader {
             awaitedPosition = position;
             tree.requestHashes(piece);
             driver.callAgent((agent) =>
-              agent.awaitBytes(readerId, position, end, isStarved(request.media)),
+              agent.awaitBytes(readerId, position, end, measureBufferMs(request.media)),
             );
           }
           this.checkProgress(piece, startMs);
@@ -104,14 +102,16 @@ export class TitleReader {
   }
 }
 
-/** A player that is starting or seeking is not starved: its first segment comes from a server. */
-function isStarved(media: HTMLMediaElement | null): boolean {
-  if (!media || media.seeking || media.paused || media.played.length === 0) {
-    return false;
+/** Returns how long the player can play on, or -1 while it is starting or seeking. */
+function measureBufferMs(media: HTMLMediaElement | null): number {
+  if (!media || media.seeking || media.played.length === 0) {
+    return -1;
   }
-  const { buffered, currentTime } = media;
-  const neededSeconds = currentTime + STARVED_BUFFER_SECONDS;
-  return !Array.from({ length: buffered.length }).some(
-    (_, index) => buffered.start(index) <= neededSeconds && buffered.end(index) > neededSeconds,
-  );
+  const { buffered, currentTime, playbackRate } = media;
+  for (let index = 0; index < buffered.length; index++) {
+    if (buffered.start(index) <= currentTime && currentTime < buffered.end(index)) {
+      return Math.round((1_000 * (buffered.end(index) - currentTime)) / Math.max(1, playbackRate));
+    }
+  }
+  return 0;
 }

@@ -3,13 +3,23 @@ package com.sowatch.js.browser;
 import com.sowatch.client.logic.MemoryCache;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.ViewerAgent;
+import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Tells the agent which bytes the player's requests are waiting for. */
+/**
+ * Tells the agent which bytes the player's requests are waiting for. While the player's buffer
+ * lasts, a request is left to the prefetches, which can wait for a peer's window.
+ */
 final class BlockedReaders {
-  private record Read(long position, long endPosition, boolean isStarved) {}
+  /** A piece's deadline, and the time to append its segment. */
+  private static final int MIN_BUFFER_MS = Timing.PIECE_DEADLINE_MS + 500;
+
+  /** With less in its buffer, a playing player gets further slots, from servers if necessary. */
+  private static final int STARVED_BUFFER_MS = 1_000;
+
+  private record Read(long position, long endPosition, boolean isStarved, long dueMs) {}
 
   private final ViewerAgent agent;
   private final Title title;
@@ -24,14 +34,30 @@ final class BlockedReaders {
     this.memory = memory;
   }
 
-  void awaitBytes(int readerId, long position, long endPosition, boolean isStarved, long nowMs) {
+  /** {@code bufferMs} is -1 while the player is starting or seeking. */
+  void awaitBytes(int readerId, long position, long endPosition, int bufferMs, long nowMs) {
+    int slackMs = bufferMs - MIN_BUFFER_MS;
+    boolean isStarved = bufferMs >= 0 && bufferMs < STARVED_BUFFER_MS;
+    var read = new Read(position, endPosition, isStarved, nowMs + slackMs);
     Read previous = readsByReaderId.get(readerId);
-    var read = new Read(position, endPosition, isStarved);
     if (previous != null && getPiece(previous) != getPiece(read)) {
       releaseReader(readerId, false, nowMs);
     }
     readsByReaderId.put(readerId, read);
-    agent.awaitSegmentBytes(position, endPosition, isStarved, nowMs);
+    if (slackMs > 0 && !agent.isAwaited(getPiece(read))) {
+      agent.recordEarlyRead(position, slackMs, nowMs);
+    } else {
+      agent.awaitSegmentBytes(position, endPosition, isStarved, nowMs);
+    }
+  }
+
+  /** Returns when a request next stops being left to the prefetches. */
+  long findNextDueMs(long nowMs) {
+    long nextMs = Long.MAX_VALUE;
+    for (Read read : readsByReaderId.values()) {
+      nextMs = read.dueMs > nowMs ? Math.min(nextMs, read.dueMs) : nextMs;
+    }
+    return nextMs;
   }
 
   /** The reader needs its piece no longer. If {@code isAbandoned}, it has not got its bytes. */
@@ -48,13 +74,12 @@ final class BlockedReaders {
     }
   }
 
-  /**
-   * Announces the reads whose jobs have ended before their bytes. Returns whether there was one.
-   */
+  /** Call after a poll. Announces the reads that are due or have no job, and returns if any. */
   boolean renewWaits(long nowMs) {
     boolean hasRenewed = false;
     for (Read read : readsByReaderId.values()) {
-      if (!agent.isAwaited(getPiece(read)) && !isAvailable(read)) {
+      boolean isPrefetched = nowMs < read.dueMs && agent.hasJob(getPiece(read));
+      if (!isPrefetched && !agent.isAwaited(getPiece(read)) && !isAvailable(read)) {
         agent.awaitSegmentBytes(read.position, read.endPosition, read.isStarved, nowMs);
         hasRenewed = true;
       }

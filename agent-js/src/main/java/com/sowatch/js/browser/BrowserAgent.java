@@ -87,11 +87,11 @@ public final class BrowserAgent {
   @JSExport
   public int poll() {
     long nowMs = readClockMs();
-    readers.renewWaits(nowMs);
     long nextMs = agent.poll(nowMs);
     if (readers.renewWaits(nowMs)) {
       nextMs = agent.poll(nowMs);
     }
+    nextMs = Math.min(nextMs, readers.findNextDueMs(nowMs));
     nextMs = Math.min(nextMs, environment.signals.poll(nowMs));
     return (int) (Math.max(nowMs, Math.min(nextMs, nowMs + MAX_POLL_DELAY_MS)) - nowMs);
   }
@@ -167,8 +167,8 @@ public final class BrowserAgent {
   }
 
   @JSExport
-  public void awaitBytes(int readerId, double position, double endPosition, boolean isStarved) {
-    readers.awaitBytes(readerId, (long) position, (long) endPosition, isStarved, readClockMs());
+  public void awaitBytes(int readerId, double position, double endPosition, int bufferMs) {
+    readers.awaitBytes(readerId, (long) position, (long) endPosition, bufferMs, readClockMs());
   }
 
   /** A reader has consumed {@code byteCount} bytes, the last of them at {@code position}. */

@@ -32,6 +32,9 @@ final class ReadStream {
 
   boolean readsWholeSegments;
 
+  /** How much later than its latest read the player needs those bytes, if it has told. */
+  int slackMs;
+
   /** The player is expected to go on in this rendition. Only {@link ReadAheadPolicy} writes it. */
   boolean isChosen;
 
@@ -101,6 +104,8 @@ final class ReadStream {
 
   long getPlaybackTimeAtMs(long laterPosition) {
     long byteCount = laterPosition - position;
-    return lastReadMs + (long) ((double) byteCount / pieceBytes * track.pieceDurationMs());
+    return lastReadMs
+        + slackMs
+        + (long) ((double) byteCount / pieceBytes * track.pieceDurationMs());
   }
 }

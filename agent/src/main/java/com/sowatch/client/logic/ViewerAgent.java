@@ -205,9 +205,20 @@ public final class ViewerAgent {
     awaitBytes(position, endPosition, nowMs);
     ReadStream stream = fetcher.getReaderQueue().recordRead(position, nowMs);
     stream.readsWholeSegments = true;
+    stream.slackMs = 0;
     if (!isStarved) {
       stream.clearWaits();
     }
+  }
+
+  /** As {@link #recordRead}, for a player whose buffer can wait {@code slackMs} for that byte. */
+  public void recordEarlyRead(long position, int slackMs, long nowMs) {
+    fetcher.getReaderQueue().recordRead(position, nowMs).slackMs = slackMs;
+  }
+
+  /** Returns whether {@code piece} has a job, also one that only prefetches it. */
+  public boolean hasJob(int piece) {
+    return fetcher.getReaderQueue().findJob(piece) != null;
   }
 
   /** Returns whether a job is fetching bytes of {@code piece} for readers. */
