@@ -137,6 +137,7 @@ declare module "sowatch-agent" {
     addPiece(titleId: number, piece: number): void;
     containsPiece(titleId: number, piece: number): boolean;
     removePiece(titleId: number, piece: number): void;
+    formatPieceRecords(): string;
     setStorageFailing(isFailing: boolean): void;
   }
 

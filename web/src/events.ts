@@ -22,6 +22,36 @@ export interface Statistics {
   rejectedTransferCount: number;
 }
 
+/** How one piece, or some blocks of it, was fetched. Times are those of `performance.now`. */
+export interface PieceRecord {
+  piece: number;
+  startMs: number;
+  durationMs: number;
+  isComplete: boolean;
+  lateCause:
+    "CORRUPT_SOURCE" | "FAILED_SOURCE" | "SLOW_DOWNLINK" | "NO_SOURCE" | "SLOW_SOURCE" | null;
+  transfers: {
+    sourceId: string;
+    sourceKind: "PEER" | "SERVER" | "DIRECT_SERVER" | "ORIGIN";
+    startMs: number;
+    durationMs: number;
+    offset: number;
+    byteCount: number;
+    /** What the source was blamed for, such as `SLOW`. */
+    failure: string | null;
+  }[];
+}
+
+/** What a page can attach to a user's complaint. It has no credential, address or URL. */
+export interface Diagnostics {
+  /** As `sowatch explain` takes it. */
+  peerId: string;
+  canConnectToPeers: boolean;
+  statistics: Statistics;
+  /** The latest 200 timely and 50 late ones. */
+  pieces: PieceRecord[];
+}
+
 export interface Events {
   state: { state: State; error: SowatchError | undefined };
   /** The viewer has joined, first or after an interruption. */

@@ -1,12 +1,12 @@
 import type Hls from "hls.js";
-import type { Events, State, Statistics } from "./events.js";
+import type { Diagnostics, Events, State, Statistics } from "./events.js";
 import { attachHls } from "./hls.js";
 import { checkSharingMode, resolveOptions, type Options, type SharingMode } from "./options.js";
 import { attachShaka, type ShakaLibrary, type ShakaPlayer } from "./shaka.js";
 import { Viewer } from "./viewer.js";
 
 export { SowatchError, type ErrorCode } from "./errors.js";
-export type { Events, SourceKind, State, Statistics } from "./events.js";
+export type { Diagnostics, Events, PieceRecord, SourceKind, State, Statistics } from "./events.js";
 export type { Options, SharingMode } from "./options.js";
 
 /** Plays one title with the help of peers, and serves them the cache. */
@@ -39,6 +39,11 @@ export class Sowatch {
 
   getStatistics(): Statistics {
     return { ...this.viewer.recorder.statistics };
+  }
+
+  /** Returns undefined unless the title is open. */
+  getDiagnostics(): Diagnostics | undefined {
+    return this.viewer.getDiagnostics();
   }
 
   /** Returns a function that removes the listener. */

@@ -4,7 +4,7 @@ import { formatHex, hashBytes, type Bytes } from "./bytes.js";
 import { PieceCache } from "./cache.js";
 import type { Download } from "./download.js";
 import { AgentDriver } from "./driver.js";
-import type { Recorder } from "./events.js";
+import type { Diagnostics, PieceRecord, Recorder } from "./events.js";
 import { GatewayLink, type Greeting } from "./gateway.js";
 import type { Grant } from "./grant.js";
 import { Manifest } from "./manifest.js";
@@ -141,6 +141,16 @@ export class Session {
         quotaBytes,
       ),
     );
+  }
+
+  getDiagnostics(): Diagnostics {
+    const records = this.driver.queryAgent((agent) => agent.formatPieceRecords()) ?? "[]";
+    return {
+      peerId: this.parts.grant.credential.peerId,
+      canConnectToPeers: this.canConnect ?? false,
+      statistics: { ...this.parts.recorder.statistics },
+      pieces: JSON.parse(records) as PieceRecord[],
+    };
   }
 
   private startAgent(): void {

@@ -1,7 +1,7 @@
 import { AccountClient, type WebSettings } from "./account.js";
 import type { Bytes } from "./bytes.js";
 import { convertError, SowatchError } from "./errors.js";
-import { Recorder, type State } from "./events.js";
+import { Recorder, type Diagnostics, type State } from "./events.js";
 import { Grant } from "./grant.js";
 import type { TitleFile } from "./manifest.js";
 import type { Settings, SharingMode } from "./options.js";
@@ -77,6 +77,10 @@ export class Viewer {
         }
       }
     }
+  }
+
+  getDiagnostics(): Diagnostics | undefined {
+    return this.opened?.session.getDiagnostics();
   }
 
   setSharing(mode: SharingMode): void {

@@ -175,6 +175,9 @@ describe("the package", { concurrency }, () => {
     );
     await viewer.checkPlayback(locateTitle("corrupt"));
     assert.ok(!hasPeerTransfer("verified")(await viewer.readRecord()));
+    const { pieces } = await viewer.page.evaluate(() => window.sowatch.getDiagnostics());
+    const transfers = pieces.flatMap((each) => each.transfers);
+    assert.ok(transfers.some((each) => each.sourceKind === "PEER" && each.failure === "CORRUPT"));
   });
 
   it("uploads nothing for a ticket with a wrong MAC", async (test) => {

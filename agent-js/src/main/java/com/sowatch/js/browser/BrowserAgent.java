@@ -1,6 +1,7 @@
 package com.sowatch.js.browser;
 
 import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.client.logic.PieceLog;
 import com.sowatch.client.logic.SharingMode;
 import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.client.logic.ViewerSettings;
@@ -38,6 +39,7 @@ public final class BrowserAgent {
   private final Host host;
   private final Title title;
   private final PieceInventory inventory = new PieceInventory(Integer.MAX_VALUE);
+  private final PieceLog pieceLog = new PieceLog();
   private final HostEnvironment environment;
   private final HostMemory memory;
   private final ViewerAgent agent;
@@ -71,6 +73,7 @@ public final class BrowserAgent {
             new PortableRandom(incarnation),
             readClockMs());
     readers = new BlockedReaders(agent, title, inventory, memory);
+    agent.setPieceLog(pieceLog);
     agent.setBrowserReachability(Reachability.WEBRTC);
     inventory.setPieceSizes(title.id(), title.pieceBytes(), title.byteCount());
     inventory.setMaxSize((long) setup.getCacheBytes(), title.pieceBytes());
@@ -256,6 +259,12 @@ public final class BrowserAgent {
   @JSExport
   public void setStorageFailing(boolean isFailing) {
     memory.isStorageFailing = isFailing;
+  }
+
+  /** Returns the records of the latest pieces as JSON. */
+  @JSExport
+  public String formatPieceRecords() {
+    return PieceRecords.formatRecords(pieceLog.listRecords());
   }
 
   private void onReply(Reply reply) {
