@@ -3,6 +3,7 @@ package com.sowatch.js.browser;
 import com.sowatch.client.logic.MemoryCache;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.ViewerAgent;
+import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
 import java.util.LinkedHashMap;
@@ -15,6 +16,9 @@ import java.util.Map;
 final class BlockedReaders {
   /** A piece's deadline, and the time to append its segment. */
   private static final int MIN_BUFFER_MS = Timing.PIECE_DEADLINE_MS + 500;
+
+  /** Within a server's lead, so that a long buffer still fills. */
+  private static final int MAX_SLACK_MS = Assignment.DEFAULT_LEAD_MS - 500;
 
   /** With less in its buffer, a playing player gets further slots, from servers if necessary. */
   private static final int STARVED_BUFFER_MS = 1_000;
@@ -36,7 +40,7 @@ final class BlockedReaders {
 
   /** {@code bufferMs} is -1 while the player is starting or seeking. */
   void awaitBytes(int readerId, long position, long endPosition, int bufferMs, long nowMs) {
-    int slackMs = bufferMs - MIN_BUFFER_MS;
+    int slackMs = Math.min(bufferMs - MIN_BUFFER_MS, MAX_SLACK_MS);
     boolean isStarved = bufferMs >= 0 && bufferMs < STARVED_BUFFER_MS;
     var read = new Read(position, endPosition, isStarved, nowMs + slackMs);
     Read previous = readsByReaderId.get(readerId);
