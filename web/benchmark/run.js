@@ -21,7 +21,7 @@ const TRACKER_PORT = 8_000;
 const { values: options } = parseArgs({
   options: {
     browsers: { type: "string", default: "42" },
-    seconds: { type: "string", default: "150" },
+    seconds: { type: "string", default: "120" },
     kilobits: { type: "string", default: "4000" },
     seeds: { type: "string", default: "1,2,3" },
     systems: { type: "string", default: "sowatch,p2pml,p2pml-by-isp" },
