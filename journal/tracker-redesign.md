@@ -1,6 +1,7 @@
 # The redesigned tracker, measured as a whole
 
-**Hints, flat tables, one thread for each port and the group commit together give 1.94 times dc6fd203's viewers a core. The target was 2.5.**
+**b8d5dffc serves 227,400 viewers a core. That is 2.49 times dc6fd203's median of the benchmark before, but the two did not alternate; the best alternating result is 2.25. The target was 2.5.**
+Hints, flat tables, one thread for each port and the group commit gave 1.94 of it.
 
 ## Method
 `tools/benchmark-trackers 0.25 110 60` on 32 idle vCPUs of an AMD EPYC: 499,088 full viewers, six real trackers, 12 shards. Each row is three runs,
@@ -11,31 +12,48 @@ Both share the machine with the trackers, so some of the gain may come from that
 |---|---|---|---|
 | 6b57fbc9 | [One thread for each port](serving-thread.md) | 104,223, 107,169, 104,550 | 62,033 (void: the generator lagged 2.4 s), 92,928, 94,191 |
 | 21da5f84 | Also [hints](hints.md), [flat tables](flat-tables.md), the [group commit](group-commit.md) and [relays](relays.md) | 185,053, 181,663, 178,214 | 93,769, 90,365, 96,992 |
+| c764ea9a | Also [the compiler's options, a longer batch interval and fewer searches](serving-time.md) | 216,243, 203,973, 205,866 | 91,299, 90,699, 93,319 |
+| b8d5dffc | Also a leaf's costs in one loop, and the other changes of half an hour, among them fewer control requests | 227,392, 233,200, 223,056 | None. **9368451**: 113,940, 132,380, 131,623, so 1.73 times |
+
+The host was contended in the three runs beside c764ea9a (135 to 367 vCPU-seconds of waiting), in its own first two (80), and in the first of 9368451 (215). Earlier medians of dc6fd203 were 89,400 to 93,800, which would give 2.42 to 2.54.
 
 Hints, flat tables and the group commit were not timed apart on real trackers. Their own files have their gains in the simulator or in a benchmark of their part.
 
 ## Where the cores go
 The median run of each commit:
 
-| Threads | dc6fd203 | 6b57fbc9 | 21da5f84 |
+| Threads | dc6fd203 | 6b57fbc9 | 21da5f84 | c764ea9a | b8d5dffc |
+|---|---|---|---|---|---|
+| Serving, with sockets and cryptography | 2.92 | 2.45 | 1.48 | 1.33 | 1.27 |
+| Replication: network, log and applying | 1.58 | 1.44 | 0.68 | 0.64 | 0.57 |
+| Compiler | 0.14 | 0.25 | 0.32 | 0.17 | 0.09 |
+| All others | 0.68 | 0.63 | 0.27 | 0.28 | 0.26 |
+| All | 5.32 | 4.77 | 2.75 | 2.42 | 2.19 |
+| Serving, for each datagram | 26 µs | 22 µs | 28 µs | 25 µs | 24.5 µs |
+| List p99 | | | 29 ms | 42 ms | 45 ms |
+
+**An exchange became dearer with hints.** They removed the cheapest ones, so refreshes rose from 19 to 43% of all, and a batch has half as many datagrams to share its wake-up.
+
+## The later changes, each by itself
+These are from one shard on three real trackers, on a busy host; [serving-time.md](serving-time.md) has the method and the losing designs.
+
+| Change | Commit | Gain | Price |
 |---|---|---|---|
-| Serving, with sockets and cryptography | 2.92 | 2.45 | 1.48 |
-| Replication: network, log and applying | 1.58 | 1.44 | 0.68 |
-| Compiler | 0.14 | 0.25 | 0.32 |
-| All others | 0.68 | 0.63 | 0.27 |
-| All | 5.32 | 4.77 | 2.75 |
-| Serving, for each datagram | 26 µs | 22 µs | 28 µs |
+| Lower thresholds for C2; less inlining | f89e3f7c | 22% of the compiler; 45% of the rest | None found. A tracker that has run for long gains nothing |
+| 32 ms between batches under a moderate load | 5ceeb5d2 | A fifth of replication, measured at 30 ms | 13 ms of list p99. It does not apply at 2M |
+| With two near peers, every second refresh searches | f0a179b2 | About 3% of a serving thread | A better near peer is found up to 20 s later. `homes-sample` cost 18.31% against 18.37% |
+| Costs loaded in short loops | 82c77df5 | About 2% of a serving thread | None |
 
-**An exchange became dearer.** Hints removed the cheapest ones, so refreshes rose from 19 to 43% of all, and a tick of a shard now has half as many datagrams to share its wake-up.
-A replay of one shard takes only 7.5 µs an exchange, which leaves 20 µs for system calls, cryptography, codecs, wake-ups and cold caches. That split was not profiled on the final code.
+The compiler's further fall to 0.09 cores was not isolated. The control plane's methods had been its largest part, and are now called less often.
 
-## The distance to the roofline
-The roofline is about 650,000 viewers a core at 2M, with 11 µs an exchange and 0.9 cores for everything else. 2.5 times at 500,000 needs 2.13 cores, which is 0.62 fewer.
+## What stands in the way
+**400,000 viewers a core at 2M is missed.** Six machines gave 270,000 at 69c42da3: 7.2 cores, 5.5 of them serving. The target needs the serving threads at about 15 µs a datagram, and they take 25. The roofline is 11, or 650,000 viewers a core.
 
-| Lead | Evidence |
+| Obstacle | Measurement at 2M |
 |---|---|
-| The serving thread | 28 µs against 11 would save 0.9 cores. A void run with 2M viewers had 25 µs, so larger batches alone do not close the gap |
-| The compiler | It still takes 0.3 cores in the third minute, twice as much as before. The cause is unknown |
-| The tick | In the replication benchmark, 40 ms in place of 20 saved 0.3 cores. List p99 is 29 ms of the 50 allowed, and serving threads would wake less often too |
+| The kernel and the JDK's cipher | 9 µs with the wake-ups. Segmentation offload needs one recipient for many datagrams, which only the generator offers. A native cipher could save at most 2 µs, for a required system library |
+| The shard has no large part | 14 µs. Searches are 5.6 of them, and every shortcut that was tried saves 1 to 5% of the handling |
+| Cache misses do not overlap | Three deeper prefetches gained nothing, and neither did processing in stages |
+| One thread for each shard | A thread saturates at about 35,000 exchanges a second, and the busiest is at 75 to 85% in `steady`, so its batch interval cannot grow |
 
-That void run, at dafa9941 with 95% protocol viewers, took 8.26 tracker cores, 6.04 of them serving. The machine was saturated, so it only shows that 400,000 viewers a core needs the serving thread's cost halved.
+Even a shard that never searched would leave 21 µs. The target therefore needs fewer exchanges, and a source's 10 s and a refresh's 20 s allow only about a fifth fewer.
