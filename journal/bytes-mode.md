@@ -91,3 +91,64 @@ tell the trackers about a small link, and that was not tried.
 The violations of run 1 said that a viewer accepted a piece before its last byte, although the SDK accepts a piece only after hashing it. The driver's
 thread recorded a departure and then closed the viewer, whose lagging event loop could accept a piece in between; the recorder has no fetch for that
 piece. The departure is now recorded on the event loop. The cause was found by reading, and the overloaded run was not repeated.
+
+## The emulated network
+
+Each ISP is a network namespace with one JVM, which runs its viewers and servers, each on its own address from the scenario's map. A core
+namespace on each machine joins its ISPs; host 0's holds the trackers and the account service. Packets between two hosts of one ISP take the same path as any other:
+
+| Stage | Device | Limit |
+|---|---|---|
+| A viewer's router | Its own namespace | nftables `masquerade`, with `ct state new drop` on input unless it is `accepting_input`, and `fully-random` for `dependent_mapping` |
+| The sender's uplink | `access`, in its ISP | `uplink_mbit`. A viewer with 0 sends its requests and ACKs without a limit |
+| The link to another ISP | `delayN`, in the core | `network.inter_isp_mbit`, for each ordered pair. `sim` has no such limit |
+| Delay | `delayN` | Half of `network.round_trips`, by netem, or else by a TUN device and threads that run at nice -10 |
+| The receiver's downlink | `ispN`, in the core | `downlink_mbit` |
+
+Rates include headers, at an MTU of 1,500. Each link drops packets beyond 50 ms or 96 KiB of queue, whichever is more. TCP uses the machine's default
+congestion control. The netem path has been tried only with a plain queue in netem's place; a wrong delay makes the run void.
+
+The namespaces have no names, and the run's data is on a tmpfs that only they can see. The kernel removes both when the processes end, which
+they do when the command ends for any reason. The caller's own namespace is never changed, apart from the tunnel's socket. SIGKILL leaves a few KB of logs in a
+`sowatch-bytes*` temporary directory.
+
+## What is not real
+
+- Tracker datagrams cross the access links, but the delay and faults of exchanges (`trackers.round_trip`, `network.datagrams`) are added at the client.
+- A viewer's cache starts with what its session has played. Cached pieces are hard links to one copy in memory, so disks are not measured.
+- An unreachable peer ignores handshakes. Failed pairs, and a viewer that leaves without notice, lose their packets to a rule. A corrupt peer sends zeros. The checker
+  compares received bytes with the generated title, not with its hashes.
+
+## Report keys and void runs
+
+On several machines, each is judged alone, and has these keys under `hosts`.
+
+| Key | Meaning | The run is void if |
+|---|---|---|
+| `generator.lag_p99_ms` | How late the worst ISP's event loops and hashing threads ran a task | It exceeds 100 ms |
+| `generator.cores` | CPU of the ISPs, the core and the trackers | |
+| `network.round_trips` | UDP probes between groups, which bypass the access links | p50 is off by over 3 ms and 1%, or p99 is over 25 ms too long. Between ISPs, where links may queue, only if too short |
+| `network.delay`, `network.congestion_control` | What the kernel provided | |
+
+On several machines:
+
+- ISP *i* runs on host *i* modulo the host count. Servers outside the ISPs count as one more ISP. Host 0 also runs the trackers and the account service.
+- The start is postponed by up to 2 minutes, until every host is ready. Wall clocks must agree within `--clock-tolerance` (50 ms).
+
+## Results of `bytes-homes`
+
+`bytes-homes.yaml` has 7 ISPs of one size, 3 titles of 2 MB pieces, the routers of `homes`, and unreachable, slow, corrupt and lying peers. A seed gives both modes the same
+viewers, sessions and routers. `bytes` ran once for each seed on 7 AMD EPYC virtual machines of 8 vCPUs, with the user-space delay. Each cell is `sim` / `bytes`.
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Mean viewers | 357 / 356 | 319 / 319 | 352 / 352 |
+| Late pieces, of over 10,000 | 0 / 0 | 0 / 0 | 1 / 0 |
+| Server share | 7.6% / 9.3% | 12.5% / 14.1% | 11.8% / 15.4% |
+| Cross-ISP share | 21.1% / 23.5% | 26.8% / 28.6% | 25.5% / 28.6% |
+| Failed paths | 12.2% / 11.7% | 11.1% / 7.7% | 7.9% / 9.6% |
+| First piece p50, ms | 351 / 631 | 323 / 647 | 353 / 659 |
+| Fetch time p99, ms | 1,727 / 2,239 | 1,727 / 2,287 | 1,727 / 2,367 |
+
+No run violated a promise. Seed 2's is void, because one machine's round trip was 3.7 ms too long. `sim` understates each share by 1.6 to 3.6 points;
+[the journal](nat-lab.md) has what is known of the cause. The links between ISPs were never full.

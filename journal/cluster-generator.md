@@ -278,3 +278,35 @@ The threads share one clock, so a vCPU that the host withholds for 100 ms stops 
 
 Both runs of `peak` refused lists for 25 to 40 s after the kill, and the longer one again after the pause. Failover doubles the load of a serving thread that is
 already half busy, and I suspect that the storm limit of [admission.md](admission.md) then applies to the crowd. The cause turned out to be [the shedding of members](shedding-members.md#shedding-members).
+
+## Where the generator differs from real clients
+
+Each generator thread runs a share of the viewers and servers, open loop, on one socket; tokens attest their simulated addresses.
+It pads exchanges to a multiple of 256 bytes, and sends each tracker a batch every 5 ms with UDP segmentation offload. This moves a
+departure by up to 2 ms either way, unless the modelled one-way delay is below 2 ms. Trackers receive separate datagrams.
+With `--tracker-cpus`, trackers size their thread pools for the first list, or for 8 CPUs if it is longer, and touch their whole heap at the start.
+
+- `kill_tracker` is SIGKILL and `pause_tracker` is SIGSTOP. `disk: old` restores a copy from the middle of the warm-up.
+  `busiest` is the tracker that leads the most viewers.
+- A map event starts an upload at its time. `applied_events` says when the version was published.
+- `admission_limit` multiplies a nominal load: 0.11 exchanges a second for each viewer, and 0.5 for each server and shard.
+- `packet_limit` drops the excess before it leaves the generator, for running trackers too.
+
+While a generator thread is over 100 ms behind, the clock of all hosts stands still, so the run can recover. The checker measures
+leases and silence in real time. Violations in a run with more than 2 s of lag void it.
+
+Protocol viewers:
+
+- Through `zone-faults` at 500,000 viewers, the trackers' CPU, the mix of exchanges and the worst send rate were [within 5%](protocol-viewers.md#calibration-of-computed-playback) of those in a run with full viewers, which lagged by 129 ms. In `homes`, repairs are a quarter too few.
+- A computed transfer takes no slot, and a direct one always succeeds. Judge delivery cost, and servers' shortages and partitions, without protocol viewers.
+- Protocol viewers copy no titles.
+
+On many machines:
+
+- Hosts exchange the messages of modelled transfers over a TCP connection to each other host, so each needs twice the host count in
+  file descriptors. The connections are not encrypted; use a private network. Above 10 hosts, a message may pass through one other host.
+  Batching delays it by up to 18 ms with 100 hosts.
+- Wall clocks must agree within `--clock-tolerance` (50 ms). Overlaps of leases that are shorter than it go unseen.
+- The checks that compare lists with their source run in `lab merge`, on a sample of whole sources: about 4 million viewer-seconds,
+  or 0.25% of a full-size run. `checker.source_share` gives the share. All other checks cover every viewer.
+- A host's clock never stops. While it lags by 1 s or more, its viewers and servers count as cut off, so `live_source` counts no wait for a byte in that time. A run with such a lag and any wait of 10 s is void.

@@ -82,3 +82,19 @@ That first run had six trackers and the generator on 8 vCPUs, where a rerun was 
 before any fix, so I take the expiries for a shortage of processors.
 
 The turnover run used 0bc2a3c. Since then, shards keep a viewer whose lease has expired for 2 minutes instead of 20 s, which adds heap that I did not measure.
+
+## What `--random-faults` does
+
+`--random-faults` replaces a scenario's tracker events. About every 18 s it draws a tracker fault of 1 to 60 s, so faults and recoveries
+overlap, and two other events up to 4 s before it. In the last 45 s, every group must become ready again. A tracker that exits by itself,
+or a group that does not recover, makes the run void.
+
+| Target | Faults |
+|---|---|
+| Trackers | SIGKILL of one, two or all; SIGSTOP of one or all; lost requests or replies. With four trackers, losing two takes the quorum of several shards, and often of the control group |
+| Disks | Return with an empty, old or corrupt disk, always on the same tracker; failing writes (`prlimit`) |
+| Meanwhile | Cost and prefix updates; a crowd that splits a title; snapshots, after each MiB of log |
+| Sources and viewers | Restarts on another port, pauses, changes of address, lowered slots, partitions; servers that are down, or unreachable from one ISP; datagrams lost, duplicated, delayed by up to 40 s, and replayed from another address for 7 minutes; trickling, corrupt, lying and accusing peers; clocks off by up to 1.9% |
+
+In `sim` and `cluster` mode a transfer is modelled, so `hash` checks only the viewer's decisions there. Those modes fetch no manifest, and their descriptors ignore servers' load.
+No random fault lasts over 60 s, so `HoldingsRetentionTest` runs `scenarios/long-silence.yaml`, in which sources pause for 294 s.

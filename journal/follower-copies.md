@@ -49,3 +49,53 @@ A file that another cluster's record names is left alone, since a deletion here 
 
 `DivergedRecordsTest` replaces `ReturnedRecordsTest`, with the same faults: drills, lost withdrawals and deletions, removed keys, reused ids, repeated losses and stale trackers. When the follower was changed to drop what a snapshot lacks, 20 of the 46 cases there, in `TitleSynchronizerTest` and in `LocationOutageTest` failed.
 `followers_serve_both_histories` runs an import, a discard and a reused id on real processes. The second poll, the pause of deletions and the rule for versions each have a test that failed without them.
+
+## The resulting behavior
+
+Servers and account services each store a copy of the catalogue. After a restore, a forced recovery or a rollback of the trackers' disks, a copy can have writes that the trackers lack.
+The catalogue has then *diverged*. The process reports those records to the trackers, logs an error, counts them in the metric `diverged_records`, and adds `"catalogue": "diverged"` to `/healthz`. It stays ready.
+Nothing is merged until you [import or discard](../docs/runbook.md#diverged-catalogue) them.
+
+| | Until you decide | Afterwards |
+|---|---|---|
+| Titles | Those of both histories play. A name with a title in each gives the one that was written last | The trackers' catalogue applies. Viewers of any other title stop |
+| Withdrawals and deletions | A lost withdrawal binds all. A deletion, or a drill's withdrawal, binds only the processes that have it, and `status` names the others | An import keeps them all. A discard ends those that only the copies had |
+| Files | No server deletes or replaces one | The file of a title that was not imported, or that the import deleted or replaced, becomes `ID.title.DIGEST.discarded`. Publish it again, or remove it |
+
+A copy applies only to its own `cluster_id`, so give a drill or a staging cluster another one. Otherwise a server that moves from there to production makes production's catalogue diverge.
+
+Trackers import only records that a key in their ring has signed. Copies get new signatures within 5 s of `keys activate` on account services, and on servers within a further 15 ms for each title.
+
+Withdrawals:
+
+Within 60 s, trackers, servers, peers and the SDK's own cache stop delivering the title, if they can reach a tracker or the account
+service. Those that cannot stop when the viewer's access pass expires, within an hour. An account service that reaches no tracker asks the title's servers,
+and believes the one with the latest record. If none knows of the withdrawal, it goes on issuing passes, so `withdraw-title` and `status` name every server and account service that has not confirmed one. Stop or reconnect those.
+A server whose credential is rejected asks the admin API with its access keys. One without a current answer from that API asks the datagram ports. It keeps their addresses and the results in `.withdrawals-ID.gz` in its [state directory](../docs/delivery.md#state-directory), or else in its content directory.
+
+Servers and account services judge expiries by the median of the trackers' clocks, so their own may be wrong. They use their own only until a tracker has answered.
+
+The account services share each shard's join rate by their demand, through `POST /v1/join-rates`.
+It locates every title within 30 s of publication, and again for each request, up to 200 times
+a second for one title. Beyond that rate, and while the trackers do not answer, it issues
+descriptors from the last result, whose servers may be far from the viewer. It refreshes up to 20 results a second in the background.
+A result that is over 1 s old ends with up to 64 servers that only earlier results named, which may be drained.
+Trackers name no server of a title once all have been silent for 270 s, so the last result also lasts through an outage of their UDP port. After an undone withdrawal, that result is used again if the trackers name no server for 7 s.
+
+The catalogue and up to 64 servers for each title and address family survive a restart, in `.catalogue-ADDRESS.gz` and `.locations-ADDRESS.gz` in its state directory.
+
+The operator's side:
+
+Until you decide, viewers keep playing and no file is deleted. `publish`, `title delete` and `withdraw-title --undo` are refused. `withdraw-title` works. A title that only a server knows then enters the catalogue, withdrawn.
+A lost withdrawal binds everywhere once it is reported. A deletion binds only the processes that have it. So does a withdrawal that is later than the trackers' last restore, recovery or joint restart, since it must be a drill's. `status` names the other processes, and `withdraw-title` stops them.
+
+| Since the loss, the name has | `import` |
+|---|---|
+| No other write, and fewer than 16 lost ones | Adopts its publications, replacements, withdrawals, undos and deletions |
+| A write on the trackers, or in another lost history | Keeps the trackers' title, withdraws it if either side did, and prints the rest, with the commands to repeat. Whether to delete or undo is left to you |
+| An id that now names another title, or a record that a removed key signed | The same |
+
+Neither command destroys a file. If a title is not adopted, or an import deletes or replaces it, servers rename its file to `ID.title.DIGEST.discarded`: within a few seconds, or when a replaced title expires. Publish that file again, or delete it.
+After all trackers have restarted, their disks may lack a discard. `import` then skips a report until a follower repeats it, or until you select it with `--follower`.
+Reporting 40,000 titles takes most of a minute, so repeat the command until `status` keeps exiting with 0.
+A server that returns later needs no second decision, unless it has further writes. For one that cannot run, use `sowatch catalogue import CONTENT_DIRECTORY/.catalogue-ID.gz`.

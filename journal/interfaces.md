@@ -1,6 +1,6 @@
 # The other interfaces: commands, descriptors and publishing
 
-docs/interfaces.md has the current figures and the machine. Its speed drifted: one build's `sowatch status` took 1.07 s, and a later one with the same startup code 1.50 s.
+[Release ec8b68cd](#release-ec8b68cd) has the figures and the machine. Its speed drifted: one build's `sowatch status` took 1.07 s, and a later one with the same startup code 1.50 s.
 Only figures marked as alternating are free of that.
 
 ## Descriptors
@@ -72,3 +72,67 @@ Hashing the cache on all cores at startup: 0.5 to 0.8 s for 2 GB, against 2.1 to
 
 `systemd-analyze verify` (systemd 252) accepts the unit for all three roles; it was not run under systemd. Prometheus evaluated every dashboard query and alert rule against
 a local cluster with one viewer, and each query returned series. Grafana was not available, so the dashboard has never been rendered.
+
+## Release ec8b68cd
+
+The figures are those of release ec8b68cd. Ranges are of two runs on an otherwise idle AMD EPYC guest with 6 vCPUs, whose speed varied by up to 40% between runs. Every process ran on it, so no network card is
+measured, and files that are read are in the page cache.
+The `sowatch watch` row is of five runs on 22 busy vCPUs. docs/interfaces.md has the commands.
+
+### Delivery
+
+| Operation | Speed | CPU seconds per GB |
+|---|---|---|
+| Limit: copy and sync 2 GB | 1.2–1.3 GB/s | 0.43–0.46 |
+| Limit: read and hash 2 GB on one thread | 1.1 GB/s | 0.93–0.99 |
+| Publish 2 MB, without JVM startup | 30–34 ms | |
+| Publish 2 GB, synced | 0.8–1.7 GB/s | 1.3–2.2 |
+| Server, 16 connections, popular pieces | 2.8 GB/s | 0.89; 0.35 without encryption |
+| Server, each piece once, so each is hashed | 1.3 GB/s | 2.4 |
+| SDK, open a title and read 2 MB | 51 ms | |
+| SDK, fast reader from a server | 260 MB/s | 5.4 |
+| SDK, fast reader from one peer | 70 MB/s | 24 for both ends |
+| SDK, fast reader from its cache | 900–950 MB/s | 1.2 |
+| `sowatch watch`, `curl` reading a cached title | 300–350 MB/s | 3.4–4.1 |
+| SDK, start with a 2 GB cache | 0.5 s | 1.1–1.2 |
+| 200 viewers in one JVM at 5 Mbit/s, uploads included | No late piece | 26, which is 1.6% of a core each |
+
+Those viewers averaged 0.5 MB of heap, with their running transfers. `sowatch watch` peaked at 230 MB resident while a reader took 1.8 GB. Single figures are of one run.
+
+`tools/benchmark-uploads` uses loopback with an MTU of 1,500, so a sender also pays for the receiver's network stack. These are from 10 vCPUs of a busy machine:
+
+| Measurement | Result |
+|---|---|
+| A peer's upload over QUIC, with all its threads on one core | 680–910 Mbit/s and 8–11 CPU s/GB; 420–580 Mbit/s in its first 600 MB |
+| A warm server's CPU seconds per GB | 0.82–1.12 with BoringSSL, 1.09–1.34 with the JDK's TLS, 0.89–1.04 without encryption (`sendfile`) |
+| From starting `sowatch watch` to its first byte, median of 21 | 1.48 s; 1.44 s without encryption |
+| A peer on a 20 Mbit/s uplink, when three TCP uploads start | It leaves them the whole link within 20 s, and uploads again 30 to 40 s after they end |
+
+### Admin API, account service and commands
+
+Three tracker processes, plain HTTP and no viewers. One server is real; the others run the production logic over UDP, without content. The account service runs with the
+local launcher's options (C1 only), so its rates are lower bounds. Times are medians of 100 requests or 5 commands.
+
+| Operation | 10 titles, 2 servers, 6 shards | 40,000 titles, 3,000 servers, 12 shards |
+|---|---|---|
+| Found the cluster, until it is ready and balanced | 6.4–7.5 s | 6.5–7.7 s |
+| Restart all trackers after SIGKILL | 5.0–5.5 s | 20 s |
+| Register titles, 8 clients | | 330–360 a second |
+| Register all servers at once | 0.3–0.4 s | 20–32 s |
+| `/v1/status` (the status page polls it and `/v1/traffic`) | 11–13 ms | 7–10 ms |
+| `/v1/traffic` | 7–9 ms | 3–6 ms |
+| `/metrics` | 6–8 ms | 6–12 ms |
+| List all titles | 3–7 ms | 190–250 ms |
+| Locate or explain a title | 5–8 ms | 2–6 ms |
+| Credentials a second, 16 clients | 4,900–7,000 | 3,700–5,000 |
+| Descriptors a second, one title | 3,600–5,600 | 2,200–3,500 |
+| Descriptors a second, all titles in turn | 1,100–1,600 | 700–1,000 |
+| `sowatch status`, `explain`, `policy show`; `publish` of 2 MB | 1.1–1.5 s | 1.5–1.8 s |
+| `sowatch title list` | 1.2–1.5 s | 3.3–3.5 s |
+| `sowatch watch`, from its start to the first byte | 1.5–1.8 s ([seven runs on four busy vCPUs](interfaces.md#the-first-byte-of-watch)) | Not measured |
+
+- The larger cluster answers some requests faster because its JVMs are warm by then. A command's time is mostly JVM startup.
+- With a TLS handshake each, one account service took 1,140–1,260 joins a second at 2.3 ms of CPU each, sharing 10 vCPUs with the clients (`tools/benchmark-joins`, three runs). A crowd of 20,000 a second needs several.
+- The 3,000 servers alone keep about 1.8 tracker cores busy, since each sends heartbeats to every shard.
+- **Do not found a cluster with far more shards than trackers.** In one run each: 256 shards without viewers kept 4 to 5 cores busy, and 3,000 servers had not registered
+  with 48 shards after 3 minutes, on an earlier version and with three times as many rare titles on each server.

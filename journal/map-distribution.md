@@ -144,3 +144,34 @@ The full map is now formatted into the upload, and patches are formatted meanwhi
 
 The majority is that of the members at the time of the update. Maps are not part of a membership change, so a joining tracker fetches by itself, within seconds; do not remove a majority of the trackers before their replacements show the map version.
 Two updates of one source that overlap in time conflict, even if they touch different costs.
+
+## Commit and history
+
+Any tracker takes an update and sends its binary difference to all others. Once a majority has synced it, one compare-and-set in the control group commits the version, unless the members have changed meanwhile. A dead member counts until it is removed; a replacement at its address does not answer for it.
+A tracker that cannot store it, or reaches no other admin listener, answers 503, and gives up its leaderships.
+A tracker that is behind, or finds a corrupt file in `maps/`, fetches deltas or a snapshot from any other. History reaches back four snapshots, and has a gap on a tracker that caught up by snapshot.
+If the heap is short, a second export or a `diff` gets 503, and the slowest ALTO clients, and backups beside another, are disconnected.
+
+## Measurements at 6596880
+
+Trackers are real processes on loopback, on an otherwise idle 32-vCPU AMD EPYC VM, at commit 6596880. The maps are synthetic: 6,000 PIDs, 500,000 prefixes and 36,000,000 costs.
+
+| Measure | Idle: 3 trackers with `-Xmx2g` on 8 CPUs, three rounds | Loaded: 6 trackers on 3 CPUs each, 500,000 simulated viewers, three runs | Target |
+|---|---|---|---|
+| Full maps (987 MB of costs), from the start of the upload until every tracker has them | 8.6 to 10.3 s | | 30 s |
+| Live heap for the active version | 173 to 175 MB | | 400 MB |
+| 1,000 changed costs, from the end of the upload | 0.37 to 0.75 s | 0.4 to 0.6 s, 6 updates | 1 s |
+| All rows and columns of the largest ISP (over 400 MB), from the end of the upload | 2.1 to 2.4 s | 2.2 to 2.4 s, 9 updates | 5 s |
+| Highest list p99 of a 5 s window, around the small updates | | 31, 40 and 43 ms | 50 ms |
+| The same around the large updates; between updates it was 26 to 27 ms | | 28, 32 and 29 ms | 50 ms |
+| One added prefix among 1.2M (`MapBenchmark 1200000`, on a busy machine and a later build) | 0.8 to 1.0 s | | |
+| A tracker with an empty disk, from process start until it is current (one run) | 9.2 s | | |
+
+```sh
+mvn -q -Dquick package && java -Xmx3g -cp 'cli/target/lib/*' com.sowatch.lab.benchmark.MapBenchmark    # idle
+export SOWATCH_JAVA_OPTIONS="-XX:ConcGCThreads=3 -XX:ParallelGCThreads=8 -Xms30g -Xmx30g -XX:+AlwaysPreTouch"
+tools/benchmark-map-updates 0.25 90 --tracker-cpus 0-2:3-5:6-8:9-11:12-14:15-17 --threads 10           # loaded
+```
+
+Give trackers that hold a full-size map a fixed, pre-touched heap (`-Xms` and `-XX:+AlwaysPreTouch`), as these runs did. With growing heaps on a busy VM, 1,000 costs took **0.7 to 1.4 s**,
+and on shared 4-vCPU hosts the list p99 reached **54 to 88 ms** during large updates. [The journal](map-distribution.md) has the causes.

@@ -93,3 +93,26 @@ Its three shards left after 8, 13 and 19 s, and none returned in the remaining m
 for an exchange inherited a shard, and its datagrams rose from 38,000 to 60,000 and, with retries, 84,000 a second, for 45 s. Successors by CPU cost and earlier moves were meant to end that.
 They cut the expiries from 16,500 to 1,000 but not the list p99, on a set of machines that was slower from the start (p99 of 100 ms against 63 ms). The second run's cause was not traced.
 A run between them was void: its first host was ready 6 s after the start time.
+
+## The rules
+
+The control leader polls every tracker twice a second, and applies these rules in order.
+
+| Subject | Rule |
+|---|---|
+| Replicas | Three of each group, in as many `zone`s as possible; then equal counts. Two move at a time. A target that has not joined after 90 s, or has had no contact after 20 s, is passed over for 3 minutes |
+| A tracker whose disk is full, fails, or hangs for 10 s | Is not ready, and counts as down: it is given nothing, and its replicas are fenced and rebuilt |
+| A tracker whose synced writes take longer than an election timeout | Logs that, and is given no leadership that another can take |
+| A follower whose round trip to its leader exceeds an election timeout | Is given no leadership that another can take. Trackers that share a group ping each other once a second |
+| A leader that cannot reach the target of a move | Hands over to a replica that can |
+| A shard whose commits have been 1 s late for 8 s | Moves within 3 s more to a follower that has no slow disk and no late shard, and can carry it if its leader is overloaded. Its tracker is given no leadership for 2 minutes |
+| A tracker that the control leader reaches, but that cannot fetch from it for 10 s | Is not ready, and loses its leaderships |
+| A replica that keeps failing for `replacement_timeout_seconds` | Is rebuilt on another tracker |
+| A member that the control leader has not reached for 10 s | The control group moves to a replica that reaches it and all the others. If there is none, the member's followers take over its shards |
+| An added shard whose founder is down for 15 s | Starts with the other two |
+| A tracker that gives no lists | Loses all its shards at once, if it has lacked the current map for 5 s, or has had no datagrams for 3 s while others have; with under 100 members that send them, for 13 s from servers that others hear. HTTPS exchanges do not count. The second kind is tried again after 2 minutes |
+| A tracker that joins shards of 10,000 records or more | Is `warming up`, and given no leadership that another can take, while it compiles its code, for up to 7 s, or a replica catches up. Its first seconds as a leader count as neither overload nor isolation, unless almost no datagram arrives |
+| Leaders | Equal counts, by moving the smallest shards, unless the target has a thread above 80% or the move would overload one. Large shards move one every 5 s, and not for 20 s after an election or a tracker's start or stop |
+| A replica that catches up | Gets snapshots and old entries at up to 25 MB/s from each tracker |
+| An overloaded thread | After 5 of 10 s above 80% or paced, and 8 s after any election, loses a shard to a replica that is predicted to be 20 points lower. The tracker is tried again after 10 minutes. Each failed retry doubles the wait |
+| Successors | Each leader's is chosen every 15 s by exchange rate and by CPU time for each exchange, so that the loss of any tracker or zone loads the survivors evenly, and overloads no serving thread if possible. It is second in clients' routes |

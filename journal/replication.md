@@ -63,3 +63,30 @@ and 2 in each of three runs with six JVMs on six shared cores. None was seen aft
 - JRaft installs a handler for SIGUSR2, which the JVM uses to sample threads. Under Flight Recorder it wrote dump files into the working directory every
   second, and two thirds of the samples were lost. `JraftRuntime` puts the JVM's handler back; a recording that runs during startup can still cause a dump or two.
 - On a full 100 MB tmpfs, the replicas were quarantined with "No space left on device".
+
+## Contract and limits of the module
+
+| Guarantee | Assumes | Test |
+|---|---|---|
+| A leader's proposals commit in order, in their term, without a gap. A failed one ends the leadership | | `ProposalTest` |
+| `onLeaderStart` follows every entry of earlier terms | | `ProposalTest` |
+| A follower that is behind catches up, through compactions and changes of leader | | `CatchUpTest`, `SegmentLogTest`, `UninterruptedSnapshotStorageTest` |
+
+One thread writes the logs of all of a tracker's groups. It waits up to 4 ms for the groups that are busy, syncs their entries once in a write-ahead log, and then copies them to each group's own segments. So the disk takes each byte twice.
+Trackers whose clocks agree within a few milliseconds propose together, which saves syncs; nothing else depends on that. A busy leader's appends replace its heartbeats, and its followers apply entries every 100 ms.
+
+A follower connects to its leader's port after 0.4 election timeouts of silence.
+A candidate waits 1, and twice as long after each election without a winner, up to 8. A leader that hears no quorum steps down after 6. Before a planned move, the target opens its connections and the leader sends its pending replies.
+
+| Limit | Value |
+|---|---|
+| Entry | 4 MiB |
+| Pending proposals of a group | 1,024 or 64 MiB; beyond that the leader steps down |
+| A change of members | 1 minute; then the leader steps down, and the change is tried again |
+| Log on disk, for each replica | Up to 2.6 snapshot thresholds (16 MiB by default, or four times the snapshot's size if larger), plus two snapshots. The space of a deleted segment is freed at the first append 5 s or more later |
+
+| Path | Content |
+|---|---|
+| `write-ahead-0`, `-1` | About 8 MiB each, and empty after a clean stop. After a crash they hold the latest entries of all groups, so copy or delete them only with `groups/`. Damage is logged, and the affected replicas recover from the others |
+| `groups/ID/vote`, `log/`, `snapshot/` | Term and vote, log segments, latest snapshot; all with CRC-32C |
+| `groups/ID/incarnations` | 13 bytes for each start of a member's process. A replaced one's messages are refused |

@@ -41,3 +41,21 @@ The faster search sends fewer requests, because it ends sooner. 93% of list requ
 
 What remains is bounded by physics, not by the pace: if no tracker answers, and more than 64 of a title's servers have each answered 429, the others are retried once a second in all (now every 0.6 s: [K24](bugs/K24.md)).
 Each of them is then refusing over 100 requests a second, so a slot that frees there is taken within 10 ms.
+
+## The timers
+
+When a direct request fails, the viewer asks the descriptor's other servers with overlapping requests, and keeps the first that sends a byte.
+It asks for a new descriptor every 2 s meanwhile. A descriptor names up to 512 servers, those that refuse no request first; successive ones rotate through a larger fleet.
+
+| Servers | Pace, for all of a viewer's pieces together |
+|---|---|
+| Not yet asked, silent or full (503) | One every 50 ms, or faster if a pass would take over 7 s; each at most once a second. While one is unanswered, the first ten are up to 250 ms apart. A request gets 2.8 s to connect, and one at a time gets 5.6 s |
+| Overloaded (429), or any other refusal | The descriptor's first 64 every 7 s each, and one of the others every 0.6 s, so each of 512 within 270 s |
+
+If a late piece's server stalls within its first 64 KiB, the search itself may be filling a slow downlink. For the next 5.6 s, doubling to 22.4 s, unanswered requests that have connected are then 2.8 s apart, and a server that stalls so early is kept.
+
+A full server answers 503 to 100 direct requests a second, and 429 to the rest, so a waiting viewer sends overloaded servers at most 11 requests a second.
+
+While no byte of the manifest arrives, it is requested from one more server after 500 ms, and every 50 ms from the tenth on. While bytes arrive, the spacing doubles up to 4 s, and downloads that cannot finish first are cancelled; their servers are asked again, one every 8 s, or every 4 s during a pause.
+From 2 s on, a viewer that has asked them all and receives nothing gets a new descriptor every 2 s, and asks its new servers. Failed ones are asked again, at most every 2 s each.
+A title fails to open only if every server has failed 5 s ago, or if the last was asked 20 s ago and less than 8 KiB has arrived in 20 s.

@@ -99,3 +99,43 @@ The matching's depth-first phases had been fast because a source had about one r
 **`homes` at 2M viewers does not fit in 28 GiB**, which was the aim. The product had 22.4 GB live when 1.8M viewers had started, and was in back-to-back full collections; 500,000 viewers take about 8 GB. A viewer has 3.8 tracker links and shard members in place of one,
 at about 1.5 KB each with the checker's state, and the coarse model's caches take 2.4 GB. No class is above 4%, apart from arrays. I estimated the possible cuts in the lab at 4 GB of the 9 that are needed, and made none.
 At 7 s or more for each simulated second, a run would also take over 90 minutes on such a machine. `homes-quarter` keeps the swarm sizes, and takes 25 minutes.
+
+## The model in detail
+
+| Part | Real code | Modelled | Left out |
+|---|---|---|---|
+| Viewers, servers | `ViewerAgent`, `ServerAgent`, `UploadGate`, `PieceInventory` | Sessions by the clock; each host's clock offset and drift; descriptors with the 6 nearest clusters | Hashing time, disks, the account service and its outages, credentials |
+| Routers | Classification, rendezvous, punches | Mappings and filters that expire after 30 s. A handshake takes one round trip over QUIC and two over TCP. Without UDP, exchanges go over HTTPS after 1 s | Keep-alives, shared routers |
+| Transfers | | Two round trips (three on a new connection to a server), then a fluid flow with max-min fair shares of the uplink and the downlink. Departed and unreachable sources are silent; full ones refuse | Slow start, congestion between ISPs |
+| Trackers | `ShardRuntime` with its shards and overload control, `SplitPlanner`, `SuccessorPlanner`, `IsolationDetector` | CPU time and receive buffers, commit delay, quorums, elections, deposed leaders that go on deciding, loss of uncommitted batches, recovery after a restart, delayed maps and routes | Raft's messages and CPU time, encoding, cryptography, moves for load, changes of members |
+
+Runs start in steady state: the arrival process is run through the past, which gives positions, caches and remaining times their stationary
+distribution. The warm-up only lets assignments settle. Viewers start within 20 s, or over all but the last 75 s of a warm-up longer than 95 s.
+
+Devices' earlier sessions run in a [coarse model](earlier-sessions.md) of the policy's own eviction rule. For `sowatch` at 2M viewers that takes 330 s on 8 cores.
+
+Rates are approximate in three ways. A message between hosts takes effect up to 10 ms late if the path is shorter than that. A link is
+reallocated only when it is off by more than 2% of its capacity. A viewer's concurrent downloads reach their fair rates after a few round trips.
+
+On 8 cores of an AMD EPYC guest, `homes-quarter` (500,000 viewers, full swarm sizes) takes 1.7 s for each simulated second. By extrapolation, `homes` needs `-Xmx44g`.
+Tracker *i* is in zone *i* mod `zones`. A refusal takes 70% of `exchange_microseconds`. Without `measures_scheduling_delay`, a tracker collapses below its fixed cost.
+With a `copy_budget_percent` above 0, every uploader allows copies. Descriptors follow a server's change of address after 4 s.
+
+`lab faults` adds 3 to 16 events to each schedule.
+With a `packet_limit` or `cpu_limit`, as in `fault-loaded.yaml`, a schedule also fails if over 10% of the exchanges are paced or get no reply 60 to 90 s after
+its last fault. A pace is excused if the same run without the faults is paced too.
+
+## Diagnostics
+
+The report's `diagnostics.cohorts` has `all`, each decade of title rank, and each title and ISP that an event names. Shares here are of bytes
+received and pieces accepted, so they differ from the report's own, which are of bytes played and pieces due.
+
+| Key | Meaning |
+|---|---|
+| `server_share_by_cause` | `start` (the first two pieces after a join or seek), `rescue` (after a failed attempt), `direct`, `assigned` |
+| `late_share_by_cause` | The outcome of the piece's first failed attempt, or `start`, or `no_failed_attempt` |
+| `attempt_share_by_outcome` | `sound`, `corrupt`, `departed`, `unreachable`, `reset`, `busy`, `invalid_ticket`, `not_held`, and cancelled ones: `abandoned`, `connecting` |
+| `latest_map_share`, `cost_per_byte` | Of viewers that are not playing from a cache or a deep buffer; the map cost, for ISP cohorts |
+| `series` | The main shares for each 10 s, warm-up included |
+
+Beside the cohorts are `splits`, each shard's `terms` and exchange rate, and `busiest_shard_over_mean_worst_10s`.

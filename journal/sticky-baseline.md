@@ -95,3 +95,29 @@ Half of the baseline is 12.8%. **From the product's caches, no policy without co
 1.5 an idle one, and 0.8 were in the first 15 s after a join or a seek. Titles of 10 Mbit/s had 13.3 of the 22.5, and viewers that reach only open peers 8.7.
 
 Both start from the run's own caches, so they bound fetching and copying, not the eviction before the run. A device's second session within the scored time is taken with the cache that this policy left it; I estimate that error at 0.001 points.
+
+## Definitions
+
+Every `--policy` runs the production `PieceFetcher`. A baseline holds a slot only during a transfer, tries every listed holder up to three
+times while the deadline allows, and asks for a new list when none has the piece. Its tracker lists only peers that can upload, and never
+fails, so tracker faults do not affect it. Baselines run the product's NAT traversal through that tracker, whose lists omit the classes that the viewer
+cannot reach. They keep 12 paths open, and remember 32 failed pairs.
+
+| Policy | List |
+|---|---|
+| `viewer-ranked` | 50 random live members of the swarm, which the viewer ranks with the map; then the nearest servers |
+| `viewer-ranked-sticky` | The same, but the viewer keeps its 8 best peers and learns their new pieces at no cost. With fewer than 3 holders in its ISP it asks for a list with every piece. It waits 0.7 s for a busy one, buffers 60 s from the last two, and fetches their later pieces early. It uses open peers last, and evicts by a title's popularity and its ISP's size |
+
+`server_share_bound` is the mean, over snapshots 10 s apart, of the share of viewers that an exact maximum matching of next pieces to the
+slots of honest, reachable holders leaves unmatched. Viewers that play from their own caches count as matched, as in `server_share`. It limits
+a policy that gives each viewer a slot all the time. Viewers that share a slot in time can go below it.
+
+`scarce_uplink_use_share` is the used part of the uplinks of peers that hold the next piece of a viewer on a server; idle capacity counts up to those viewers' bitrates. `totals.refusals_beside_idle_server`
+counts `NO_SOURCE` refusals while a server with the title had had a free slot for 10 s.
+
+`delivery_cost_bound` holds for any policy that starts scoring with the run's caches and is never late, even one that copies pieces, never evicts and knows the future.
+Each ISP pays once for every played piece that none of its uploaders brought in time, or for its demand beyond their uplinks if that is more. A piece that no
+uploader brought anywhere costs once more, unless an ISP that needs it has its server. In `delivery_cost_bound_without_copies`, only a title's viewers fetch it, so a
+viewer also pays when it can connect to none of the holders. Both fall as a run gets longer.
+
+`extra_byte_share` counts failed copies, and pieces that are unplayed at a seek or a departure. `map_cost_per_byte` is the map cost of all bytes received, over both hops for the `relayed_share`. All are over bytes played. A relayed transfer takes a slot, the uplink and the downlink of its relay.

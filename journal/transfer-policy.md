@@ -99,3 +99,33 @@ The first six seeds of `slow-downlinks` gave 42 and 51 late pieces, which is wit
 - **Origins.** Everything without a lease comes from `DirectServers`, as a `DirectSource`. An origin is a second kind of candidate there, so starts, searches and comparisons use it unchanged. Seal `Source` then, since an origin has a URL and no endpoint.
   `SearchSchedule` and `DirectServers` key their state by `Endpoint`, and must use the source instead. The environment maps a range to URLs.
 - **Relays.** A relay is a `Path` to a peer, which `PeerConnector` opens. Fetching sees only its rate.
+
+## The SDK's reads, retries and uploads
+
+- **Reads set the pace.** A read fetches from its own block of 16 KiB, and gets each block once it is verified. Close a channel to abandon its read. Each run of sequential reads, on one channel or many, is prefetched at its
+  track's bitrate, until 60 s past its last read. A read elsewhere pauses the other runs until they are read again.
+- **Among renditions, only the requested segments are fetched,** so a player measures the real link. Prefetching begins after 12 s of one rendition, on a link with 1.5 times the highest bitrate,
+  if peers need it or it keeps an uploader's unread bytes below 5%. Incomplete pieces stay in 32 MB of memory, and are completed within the same 5%.
+- **Without [block hashes](../docs/delivery.md#block-hashes),** or if no server supplies them for 4 s, every read waits for its whole piece.
+- **A reader that keeps waiting** gets more slots, from servers if peers have none: up to 8 times a file's mean bitrate, or twice a rendition's, while each slot adds throughput.
+- **Every returned byte is verified.** A piece is hashed when it arrives, whenever it is read back
+  from the cache, and before it is uploaded. A damaged cache file is fetched again.
+- **Outages.** Without trackers, pieces come from the descriptor's servers. When one fails, the viewer [searches the others](../docs/guarantees.md#the-search-for-a-server)
+  and fetches the descriptor again. After 20 to 140 s without a tracker's reply, and then
+  at doubling intervals, the viewer renews its credential, whose key may have been removed. Without the account
+  service, an open title plays until its access pass expires, within an hour, and then
+  waits for a new one, which it gets within 20 s of the service's return. `openTitle` renews a rejected credential. Starting a viewer and opening a title need the account service.
+- **Several addresses.** If the host name of the account service or of an exchange URL has several addresses, each is tried, beginning with the one that answered last.
+  A silent account service delays the next address by 2 s, and a status from 500 leads to it at once, as does a 403, 404 or 429 without the service's error body. The certificate must match the name at every address. Your `HttpClient` handles the first address and any proxy; the others use only its TLS settings.
+  A [stale response](../docs/pieces.md#the-account-service) also leads to the next address, and is used if no current one arrives within 2 s.
+- **Unanswered requests** to the account service are repeated twice on other connections. The name is then looked up again, without the JVM's address cache.
+- **Opening a title** fetches the header of its tree, and waits while [bytes keep arriving](../docs/guarantees.md#the-search-for-a-server). An interrupt or `Viewer.close` ends it.
+  A manifest above 16 KiB follows when the link is idle, or after 30 s. Until then the viewer needs a server for hashes, and caches nothing.
+- **Slow and silent sources.** A transfer that would miss its deadline moves to another source, which resumes it. If the viewer's own link may be the cause, a short request to a server runs beside it first,
+  and replaces it only if that is clearly faster. Timeouts grow with the round trip, and a slow source is reported only if its replacement is faster.
+- **Uploads** begin after the first piece. They yield: while heartbeats are delayed by a queue and uploads are slower than the slots promise, the viewer offers no slots,
+  until 30 s after the queue has gone. Every 10 minutes it uploads again to see whether they are still slow, since a longer route also delays heartbeats. `setUploadsEnabled(false)`, as for a metered link, ends running uploads at once.
+- **Relaying.** A viewer that accepts connections also forwards pieces between peers that cannot connect. It cannot read them. That takes upload slots and follows every rule of uploads. It also takes as much of the downlink,
+  so the viewer offers only what its fastest transfer leaves beyond twice its own bitrate. `TransferReport.isRelayed` marks the pieces that it receives that way.
+- A read that is repeated within 1 s of its timeout continues the wait for a late piece, which counts once.
+- `HttpAccountClient` keeps its URL's path as a prefix.
