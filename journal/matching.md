@@ -93,3 +93,47 @@ because each partition needs its own first viewers.
 
 ### Cached titles
 `long-tail` at 2M, 30 s scored: 5.21% from servers without them and 1.68% with them. The price is 47% more heartbeats, for the extra shards.
+
+## The ranking rules
+
+| Source | Score |
+|---|---|
+| Peer | `cost[peer][viewer]` + up to 0.4 for load + up to 0.3 for how far it is ahead of the viewer + 0.3 for the last free slot of a distant peer + up to 0.03 for its leased share + up to 0.3 for an open peer that the viewer does not need + 0.4 for a distant peer that its own ISP needs |
+| Server | `cost[server][viewer]` + up to 0.4 for load + the server price (default 2) |
+
+- A peer far ahead is kept for viewers that nobody else can serve.
+- A working source is replaced only by one that scores 0.1 better. A viewer with a costly source, one that scores above 0.7, gets a [hint](../docs/protocol.md#hints)
+  as soon as a better peer is free: a swarm lists up to 512 such viewers, and searches again for them only when a peer enters its index.
+- It can also claim a busy peer from a viewer that has a second choice. Across shards, the peer reports a [load](../docs/protocol.md#cached-titles) that moves such viewers.
+- A window is as long as the viewer's pieces take, so a slot of 10 Mbit/s carries two viewers at 4 Mbit/s. A list widens near windows and adds sources until they cover the bitrate, with a bridge for pieces that are due before they open. An idle server gives whole slots.
+- Viewers that need the same piece at the same time cannot serve each other, so the shard has some uploaders among them buffer 60 s from a server.
+- Failures reported by two different viewers back a peer off, for 15 s at first and twice as long each time. A report of slowness counts once its viewer has
+  done better with another source, and a viewer that fails with a third source in a row is ignored. A peer that one viewer cannot reach is unlisted as soon as it also misses a heartbeat.
+- Reports count only from viewers with a lease on the source, and once for each signed-in user. Two of corruption, or four whose leases are forgotten, ban a peer from the shard, until it has been silent for a day. A failing server, and its site, become the last choice but are never excluded.
+- A cost change re-ranks nobody at once. Each viewer gets it at its next refresh.
+
+Each assignment says how far ahead to fetch, since a seek wastes that. A small cache or an adaptive player limits it.
+
+| Source | Lead |
+|---|---|
+| A server or a distant peer | 2 s |
+| A near peer | 16 s; up to 300 s if it is the only one |
+| A near peer that has only later pieces | Up to 400 s, out of order |
+| Any, for an uploader behind a viewer of its ISP that uploads nothing | Up to 800 s, out of order, so that those pieces enter the ISP once for both |
+
+Each swarm keeps its free holders in a trie whose key follows the cost hierarchy. A search meets the viewer's group first, then its
+metro and its ISP, and stops after a bounded number of holders.
+
+Reachability:
+
+- The leader tells a source of each new lease, and both ends punch. The viewer keeps its previous source until the path is open; a piece that cannot wait comes from a server.
+- If no near holder connects, an open peer in the ISP of either end [relays](../docs/protocol.md#relays), at a price of 0.4, or 1.3 for a distant holder. A shard that lacks a relay wakes a dormant one. The list leases a window of both. The search reads at most 3 holders and 12 relays for each.
+- A failed pair needs a relay for 10 minutes, or until the source's mapping changes. A viewer repeats its last three to each shard that it joins. A source with over 128 failed pairs gets no new viewer for that time. A peer is backed off only after three in a row, and a viewer with four gets open peers for 2 minutes.
+
+Caches:
+
+| Mechanism | How it works |
+|---|---|
+| Retention | A shard counts each block's copies and each title's demand in every ISP. A block is worth its demand times 0.55 for each other copy. Peers store these values and evict the lowest, except the newest tenth of the cache |
+| Cached titles | A peer is dormant in up to 8 other shards: it reserves no slot there, and returns every 4 minutes. When a viewer has no near source for its next 24 s, the shard wakes a holder through the shard that gets its heartbeats. Copies of a split title move to the partition of the peer's location |
+| Copies, off by default | A playing peer asks a random shard for a range that is rare in its ISP, and fetches it from a peer there. This needs the [operator's budget](../docs/runbook.md#levers), the [device's](../docs/sdk.md), and a grant for the title |

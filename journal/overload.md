@@ -55,3 +55,31 @@ At half of the CPU that it needs, a tracker that ignores the delay, as dc6fd203 
 - **Late wake-ups are part of an exchange's cost.** Fewer exchanges do not shorten them, so they now count only toward the utilization.
 - **A test with one shard.** The planner rightly tried the two idle trackers, and each new leader had to learn the demand again.
 - **Telling a new leader its member count**, so that it can pace a whole round at once, was rejected on paper: a cold leader's first second would then pace its viewers past their stamps.
+
+## The rules
+
+A refusal costs about 70% of an exchange, and under a packet limit all of it, so a tracker slows its senders instead. Its capacity is the lowest of three:
+
+| Limit | Known from |
+|---|---|
+| A serving thread's CPU | Its busy time for each request, waiting for a processor included |
+| A packet limit in front of the socket | The received rate, once over 4% of list requests repeat a lost one. Each viewer's retries count once in 1 to 2 minutes. The estimate is dropped if a higher rate passes, or if the loss continues at a lower rate. That test paces viewers for 10 to 30 s when a loss with another cause begins, and again about every 8 minutes. The usual joins pass in an estimate's first minute, and for as long as servers report no loss |
+| `admission_limit` | Configuration |
+
+| Load | Response |
+|---|---|
+| Any | Each acknowledgement says when to [return](../docs/protocol.md#sending) if the next exchange is lost, spread so that a third of the capacity suffices. Descriptors admit about 4% more viewers each second, and at least 50; the others carry a `join_delay_ms` |
+| Above 90% | Joins are delayed or refused, and so are returns from a fallback shard |
+| Above 97.5% for more than a burst of 1 s | Every reply to a viewer carries `pace_ms`: the length of a virtual queue that drains at that rate. Up to 6 s, repairs still pass, and a few joins unless a crowd waits. A peer is unlisted for the part of its pace above 15 s. Servers are never paced. Before any pace, the interval of peers without a demand grows by up to 4 s |
+| Late commits | From 2 s, every exchange is refused. After 8 s above 1 s, the shard moves to another tracker, if one is healthy |
+
+`AdmissionController` makes these decisions. A saturated thread serves the newest datagrams first, gives servers every second turn, and discards those older than 3 s without decrypting them.
+
+Replication comes before clients. Serving threads have a higher nice value, and their replies a lower priority in the network queue. If the network device drops outgoing packets, replies are held to the rate that it carries, and excess requests are discarded. A process whose threads wait for a processor also saves what no pace can:
+
+| Wait | Response |
+|---|---|
+| Of a busy leader's thread, with fewer processors than serving threads | Threads that lead nothing discard most viewers' datagrams |
+| From 5 ms | Batches take up to 8 times as long, and periodic tasks run less often |
+| From 10 ms, under a quota of up to half a core | All threads move to one processor, where their priorities apply |
+| From 20 ms | Timeouts for trackers that are still running grow by up to 10 s |

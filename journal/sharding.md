@@ -62,3 +62,23 @@ A new leader understates its viewers by up to 40% for 20 s, so the balancer uses
 
 **Cost.** Cached copies follow a moved title only at their holders' next exchange, within 4 minutes. In `sim`, with `homes` reduced to 8,000 viewers and 400 titles and the size threshold lowered, ten titles moved, with about a sixth of the viewers.
 Over those 4 minutes the delivery cost rose from 29.1 to 29.9%, and the datagrams by 3.5% (one seed). At 2M about 2.5% of the viewers move, which would be 0.1 points for some minutes; that was not run. Shards under 100,000 viewers are left alone.
+
+## Splits, moves and a shard's state
+
+Titles are assigned to shards by rendezvous hashing, which also orders each title's fallback shards. A title that is, or within a
+minute will be, more than a quarter of a mean shard (and at least 5,000 viewers) is split along ISP and metro lines, and is merged
+2 minutes after it has cooled. With a partition on every shard, it is divided anew if they stay uneven.
+A shard that stays 10% above the mean for 30 s, with at least 100,000 viewers, passes a whole title to the smallest.
+Every server registers with every shard, so any shard can host any swarm, and no
+[guarantee](../docs/guarantees.md) depends on routing.
+
+Every replica of a shard holds a key-value table of holdings, leases and the map version. The leader fills its working state from
+that table when its term starts, and drops it when the term ends. There, a member or a lease is the index of a row in an int array, and each column belongs to one class (`MemberLayout`).
+Replicas hold exchanges during an election, and read their leader's clock twice a second,
+so a successor can date its stamps and needs no extra exchange. Clients [bound their own load](../docs/protocol.md#sending), whatever trackers do.
+
+Heartbeats are not logged, so a new leader does not know when a source was last heard. Instead, each source's record names the retention epoch in which
+the source was last acknowledged, and the leaders log how long the current epoch has lasted on their monotonic clocks. Once it has lasted 330 s, the records of earlier epochs
+are removed, and the next election starts a new epoch.
+
+A serving thread reads its port every 20 ms, or every 32 ms under a moderate load.
