@@ -52,7 +52,7 @@ The standard error is 0.4 to 0.5 points, and a switch without effect read +0.1%.
 
 | Change | Handling time | Verdict |
 |---|---|---|
-| With two near peers, only every second refresh searches | −4.4%, −5.4%. The random switch overstates this by a third | **Kept** |
+| With two near peers, only every second refresh searches | −4.4%, −5.4%. The random switch overstates this by a third | Removed after f0a179b2: a playing viewer must get a fresh ranking about every 20 s |
 | A leaf is scanned without branches, and its costs are loaded in one short loop | −1.5% | **Kept** |
 | The same loop for the costs of a title's sites | −0.9% | **Kept** |
 | No metrics at all | −1.2% | The ISP matrix is now reused, and zeros are not added; not timed |

@@ -41,7 +41,7 @@ These are from one shard on three real trackers, on a busy host; [serving-time.m
 |---|---|---|---|
 | Lower thresholds for C2; less inlining | f89e3f7c | 22% of the compiler; 45% of the rest | None found. A tracker that has run for long gains nothing |
 | 32 ms between batches under a moderate load | 5ceeb5d2 | A fifth of replication, measured at 30 ms | 13 ms of list p99. It does not apply at 2M |
-| With two near peers, every second refresh searches | f0a179b2 | About 3% of a serving thread | A better near peer is found up to 20 s later. `homes-sample` cost 18.31% against 18.37% |
+| With two near peers, every second refresh searches | f0a179b2 | About 3% of a serving thread | A better near peer is found up to 20 s later. `homes-sample` cost 18.31% against 18.37%. **Removed** after these runs, since a viewer must get a fresh ranking about every 20 s |
 | Costs loaded in short loops | 82c77df5 | About 2% of a serving thread | None |
 
 The compiler's further fall to 0.09 cores was not isolated. The control plane's methods had been its largest part, and are now called less often.

@@ -86,48 +86,6 @@ class ShardRankingTest {
   }
 
   @Test
-  void viewerWithTwoNearPeersGetsABetterOneAtEverySecondRefresh() {
-    long sameIspId = fixture.addPeer(1, 1, 0, 50).peerId;
-    fixture.addPeer(1, 1, 0, 60);
-    ScriptedClient viewer = addRefreshedViewer();
-    long sameGroupId = fixture.addPeer(0, 1, 0, 50).peerId;
-
-    assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.REFRESH, 7)))
-        .containsExactly(sameIspId);
-    assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.REFRESH, 8)))
-        .containsExactly(sameGroupId);
-  }
-
-  @Test
-  void viewerWithOneNearPeerGetsABetterOneAtItsNextRefresh() {
-    fixture.addPeer(1, 1, 0, 50);
-    fixture.addPeer(4, 1, 0, 50);
-    ScriptedClient viewer = addRefreshedViewer();
-    long sameGroupId = fixture.addPeer(0, 1, 0, 50).peerId;
-
-    assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.REFRESH, 7)))
-        .containsExactly(sameGroupId);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void newMapOrPolicyMakesTheNextRefreshSearch(boolean isMapNew) {
-    fixture.addPeer(1, 1, 0, 60);
-    fixture.addPeer(1, 1, 0, 50);
-    ScriptedClient viewer = addRefreshedViewer();
-    long sameGroupId = fixture.addPeer(0, 1, 0, 50).peerId;
-
-    if (isMapNew) {
-      fixture.shard.setTopology(ShardFixture.createTopology(2));
-    } else {
-      fixture.shard.setPolicy(new ShardPolicy(1, Set.of(), Set.of(), Set.of(), Set.of()));
-    }
-
-    assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.REFRESH, 7)))
-        .containsExactly(sameGroupId);
-  }
-
-  @Test
   void distantViewerLeavesTheLastSlotOfAPeerToANearOne() {
     long lastSlotId = fixture.addPeer(2, 1, 0, 20).peerId;
     long spareSlotsId = fixture.addPeer(4, 3, 0, 50).peerId;
@@ -479,13 +437,5 @@ class ShardRankingTest {
     }
 
     assertThat(fixture.findSourceId(0, 5)).isZero();
-  }
-
-  /** Returns a viewer in group 0 whose latest refresh has searched. */
-  private ScriptedClient addRefreshedViewer() {
-    ScriptedClient viewer = fixture.addViewer(0);
-    viewer.requestList(Purpose.JOIN, 5);
-    viewer.requestList(Purpose.REFRESH, 6);
-    return viewer;
   }
 }

@@ -341,15 +341,6 @@ final class LeaseSelector {
             || claims.isRerankingDue(lease, nowMs))) {
       return lease;
     }
-    // A viewer with two near peers has little to gain, so only every second refresh searches.
-    if (leases.takeSecondChoice(lease, ranker.getScoringVersion())
-        && purpose == Purpose.REFRESH
-        && score <= Ranker.COSTLY_SCORE
-        && !isRelayed(lease)
-        && !claims.isRerankingDue(lease, nowMs)) {
-      leases.setLeadMs(lease, Assignment.DEFAULT_LEAD_MS);
-      return lease;
-    }
     int alternative;
     if (isServer) {
       alternative =
@@ -378,12 +369,10 @@ final class LeaseSelector {
     }
     if (!isServer) {
       broker.setPrice(lease, loss, nowMs);
-      boolean hasSecondChoice = alternative != NONE && !ranker.isCostly(alternative);
-      if (hasSecondChoice) {
-        leases.recordSecondChoice(lease, ranker.getScoringVersion());
-      }
       boolean isScarce =
-          !hasSecondChoice && !ranker.isCostly(source) && !ranker.isContended(source);
+          !ranker.isCostly(source)
+              && (alternative == NONE || ranker.isCostly(alternative))
+              && !ranker.isContended(source);
       leases.setLeadMs(
           lease, isScarce ? leads.chooseScarceLeadMs(source) : Assignment.DEFAULT_LEAD_MS);
     }

@@ -66,9 +66,6 @@ public final class Leases {
   /** Spares the other leases a search for a lease on a relay. */
   private static final FlagColumn MAY_HAVE_RELAY = SEGMENT.addFlag();
 
-  /** The version under which the latest search found a second near peer, or 0. */
-  private static final IntColumn SECOND_CHOICE_VERSION = SEGMENT.addInt(8);
-
   private static final IntColumn LEAD_MS = SEGMENT.addInt(32, Assignment.DEFAULT_LEAD_MS);
   private static final LongColumn ID = SEGMENT.addLong();
   private static final LongColumn VIEWER_INCARNATION = SEGMENT.addLong();
@@ -308,22 +305,6 @@ public final class Leases {
 
   public int getLeadMs(int lease) {
     return rows.get(lease, LEAD_MS);
-  }
-
-  /** Notes that the viewer has a second near peer, for one call of {@link #takeSecondChoice}. */
-  public void recordSecondChoice(int lease, int scoringVersion) {
-    rows.set(lease, SECOND_CHOICE_VERSION, truncateVersion(scoringVersion));
-  }
-
-  /** Returns whether a second choice was recorded under {@code scoringVersion}, and forgets it. */
-  public boolean takeSecondChoice(int lease, int scoringVersion) {
-    int recordedVersion = rows.get(lease, SECOND_CHOICE_VERSION);
-    rows.set(lease, SECOND_CHOICE_VERSION, 0);
-    return recordedVersion == truncateVersion(scoringVersion);
-  }
-
-  private static int truncateVersion(int scoringVersion) {
-    return 1 + Math.floorMod(scoringVersion, SECOND_CHOICE_VERSION.mask());
   }
 
   public void setLeadMs(int lease, int leadMs) {
