@@ -151,4 +151,4 @@ viewers, sessions and routers. `bytes` ran once for each seed on 7 AMD EPYC virt
 | Fetch time p99, ms | 1,727 / 2,239 | 1,727 / 2,287 | 1,727 / 2,367 |
 
 No run violated a promise. Seed 2's is void, because one machine's round trip was 3.7 ms too long. `sim` understates each share by 1.6 to 3.6 points;
-[the journal](nat-lab.md) has what is known of the cause. The links between ISPs were never full.
+[nat-lab.md](nat-lab.md) has what is known of the cause. The links between ISPs were never full.

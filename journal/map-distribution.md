@@ -174,4 +174,4 @@ tools/benchmark-map-updates 0.25 90 --tracker-cpus 0-2:3-5:6-8:9-11:12-14:15-17 
 ```
 
 Give trackers that hold a full-size map a fixed, pre-touched heap (`-Xms` and `-XX:+AlwaysPreTouch`), as these runs did. With growing heaps on a busy VM, 1,000 costs took **0.7 to 1.4 s**,
-and on shared 4-vCPU hosts the list p99 reached **54 to 88 ms** during large updates. [The journal](map-distribution.md) has the causes.
+and on shared 4-vCPU hosts the list p99 reached **54 to 88 ms** during large updates.
