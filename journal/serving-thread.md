@@ -60,3 +60,7 @@ A profile of three real trackers at 3,600 exchanges a second each, on a loaded m
 
 `Exchange` and `Reply` stay records. Views over the bytes could save at most half of that 5.5%, and the simulator, HTTPS and every test of the shard would need a second implementation of them. The cipher would
 allocate more than they do in any case.
+
+## The batch interval
+
+`batch_interval_ms` is the least time between a shard's log entries. It is 1.6 times as long while a thread has over 2,000 datagrams a second and is under 25% busy.

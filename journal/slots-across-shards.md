@@ -39,3 +39,7 @@ rides out a failover, so it was removed (commit "Lease long pieces just in time"
 The sticky baseline is 9.4 points cheaper on `mixed-bitrates` and 0.8 on `long-tail`. About half of the larger gap is buffers that a seek or a departure wastes: views here last about
 3 minutes. The rest is locality, with 26% of its bytes from the viewer's ISP against 21%. Both come from sharing a slot piece by piece, which a lease cannot do while it changes hands
 through two heartbeats and perhaps two shards. Tuning has now missed twice. The next design should let one slot carry several leases with windows that do not overlap, so that no exchange and no buffer is needed for a turn.
+
+## The load that the SDK reports
+
+A `demand_weight` of 64 or more means a viewer in the peer's ISP. While such a shard, or a wake request, lacks slot time, the SDK reports `load_percent` 100 to shards of lower weight; otherwise 40 over its slots to the wake shard.

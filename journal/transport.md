@@ -93,3 +93,8 @@ so the threshold is 4 datagrams and 1 s. In a total outage HTTPS fails too, and 
 
 Probing UDP with a copy of the real exchange was rejected: through a proxy the two copies have different addresses, and the shard drops the
 second as a replay. The probe is an audit without an echo, which is always refused.
+
+## The SDK's fallback to HTTPS
+
+The SDK turns to HTTPS after 4 datagrams and 1 s without a reply from any tracker, or after 1 s if UDP has never worked. It then probes UDP every 10 s, and returns with
+the first reply. While every URL fails, it backs off for up to 48 s and uses UDP.
