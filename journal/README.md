@@ -17,6 +17,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Viewers that start in the same second](lockstep.md)
 - [Slots: the source owns them, and lends them to shards as budgets](slots.md)
 - [Slots that another shard needs](slots-across-shards.md)
+- [Slot prices, in place of one owner for a peer's slots](slot-prices.md)
+- [Erasure-coded caches](coded-caches.md)
 - [What a cache keeps](retention.md)
 - [Cached titles without a heartbeat each](dormant-peers.md)
 - [Copies inside an ISP](isp-copies.md)

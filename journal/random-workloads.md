@@ -50,3 +50,30 @@ An earlier commit, 60 s scored. The baseline uses 90% of the scarce uplinks, at 
 
 I had expected the restart hold and dormancy to explain it. They do not: most of the gap remains within one shard. Discounting copies made a sample of `homes` 0.7 to 8 points worse, and was not kept.
 An untested guess: two of this workload's bitrates are 7.8 Mbit/s, just under the slot rate, and a baseline viewer gets a peer's whole uplink where a lease counts on 8 Mbit/s.
+
+## Second round
+With relays and [slot prices](slot-prices.md). Only the sticky baseline was run, since no other had the lowest cost above. Seeds 21 to 40 were for tuning: the median difference was -0.2 points, and the worst +15.8.
+
+| Change, each by itself; 60 s scored | Gain, in points, by seed | Kept |
+|---|---|---|
+| A server with idle slots gives whole ones, so that its viewer does not fetch a frame early | 23: 0.3; 36: 0.2; 37: 1.2 | Yes |
+| A lead of 2 s in place of 4 s for a viewer with several slots | 23: 2.5; 37: 0.4 | Yes |
+| No longer lead for an uploader on a server | 23: 0.1; 37: 0.4 | No: close followers then stay on servers |
+| 12 dormant and 8 awake links, in place of 8 and 4 | 24: 2.8; 25: 0.1 | No: over one datagram in 30 s |
+| Seven times the budget for hints | 24: 2.4; 25: 2.1 | No: the gate limits it |
+| Two wakes at once; a wake before a distant range ends; a shorter wait for a lease | Within 0.4 | No |
+| One shard | 24: 10.9; 25: 6.2; 28: 3.6 | |
+
+**On seeds 41 to 60, not used for tuning, the product is cheaper in 13, and by 0.55 points at the median.** Its server share is 0.85 points higher at the median. The differences in cost, in order:
+-11.8, -6.7, -5.6, -5.5, -4.4, -4.0, -3.1, -3.0, -2.2, -0.7, -0.4, -0.3, -0.1, 0.0, 0.3, 0.9, 1.6, 4.3, 6.4, 6.5.
+
+The three worst have at most half a slot for each viewer, and views of 4 minutes or less. A census of 60 s gives, in points:
+
+| Seed | Loss | From servers while a peer holds the piece: product; baseline | A near holder is leased but idle | It is dormant, waking, or has its budget in another shard |
+|---|---|---|---|---|
+| 42 | 4.3 | 22.8; 14.9 | 6.5 | 0 |
+| 48 | 6.5 | 26.1; 19.2 | 6.5 | 1.4 |
+| 56 | 6.4 | 28.6; 20.4 | 0.5 | 8.1 |
+
+In 42 and 48 the idle leases are the size of the loss. The baseline fills that time by trying busy peers, which the slot promise forbids. Part of it is the rounding to whole pieces in a frame, which the promise does not require.
+In 56 the cause is the handover between shards, as in the tuning seeds 24 and 25. **The promise does not require that, and it is not fixed.** The causes of the losses on tuning seeds 27 (6.7) and 40 (7.7) were not measured; both have returning devices and views of 3 minutes.

@@ -121,3 +121,16 @@ uploader brought anywhere costs once more, unless an ISP that needs it has its s
 viewer also pays when it can connect to none of the holders. Both fall as a run gets longer.
 
 `extra_byte_share` counts failed copies, and pieces that are unplayed at a seek or a departure. `map_cost_per_byte` is the map cost of all bytes received, over both hops for the `relayed_share`. All are over bytes played. A relayed transfer takes a slot, the uplink and the downlink of its relay.
+
+## At the product's list rate
+A throwaway patch removed the baseline's extra lists, which leaves one every 20 s and those for a piece without a source. Its eviction was tuned again on 20,000 viewers (seed 11, 60 s scored):
+
+| Viewers in the ISP at the peak of the value | Other change | Cost |
+|---|---|---|
+| 0.9, as before | | 41.6% |
+| **3** | | **39.8%** |
+| 10 | | 40.8% |
+| 3 | Twice the bonus for the playing title; half the slope for hot titles | 41.3%; 41.5% |
+| 10 | Half the bonus, and a third of the slope | 43.4% |
+
+On `homes-sample` with splits (seed 601, 120 s scored) it then costs 36.9%, against 27.7% unrestricted and 19.9% for the product.
