@@ -1410,6 +1410,7 @@ components:
         replica_count: {type: integer}
         leader_count: {type: integer}
         key_ids: {type: array, items: {type: integer}}
+        version: {type: [string, 'null']}
     Group:
       type: object
       properties:

@@ -67,6 +67,7 @@ public record ClusterStatus(
    * @param state active, draining or removing
    * @param health ready, unreachable, or why the tracker is not ready
    * @param keyIds the ids of the tracker's keys, the signing key first
+   * @param version of Sowatch; null if the tracker is unreachable, or too old to report it
    */
   public record Node(
       int id,
@@ -78,7 +79,8 @@ public record ClusterStatus(
       long mapVersion,
       int replicaCount,
       int leaderCount,
-      List<Integer> keyIds) {}
+      List<Integer> keyIds,
+      @Nullable String version) {}
 
   /**
    * One Raft group.

@@ -25,6 +25,7 @@ import com.sowatch.cli.tracker.TitleCommand;
 import com.sowatch.cli.tracker.TokenCommand;
 import com.sowatch.cli.tracker.TrackerCommand;
 import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.protocol.io.ProductVersion;
 import com.sowatch.protocol.io.Urls;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.server.publishing.InvalidTitlesException;
@@ -190,12 +191,11 @@ public final class Main {
     };
   }
 
-  /** Reads the version from the jar's manifest. */
+  /** Supplies the output of {@code --version}. */
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {"sowatch " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      return new String[] {"sowatch " + ProductVersion.CURRENT};
     }
   }
 }

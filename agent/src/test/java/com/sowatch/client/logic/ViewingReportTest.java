@@ -8,12 +8,13 @@ import static org.assertj.core.api.Assertions.within;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Track;
 import com.sowatch.protocol.ViewingReport;
+import com.sowatch.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 
 class ViewingReportTest {
-  /** It has one shard, since another would count again a report whose acknowledgement was lost. */
+  /** It has one shard because of journal/bugs/repeated-report.md. */
   private final TestCluster cluster = new TestCluster(1, 1);
 
   private final TestServer server = cluster.addServer(30);
@@ -44,6 +45,32 @@ class ViewingReportTest {
         .isEqualTo(countReceivedKibibytes(false));
     assertThat(sumReports(ViewingReport::serverKibibytes)).isEqualTo(countReceivedKibibytes(true));
     assertThat(sumReports(ViewingReport::startupCount)).isEqualTo(1);
+  }
+
+  @Test
+  void leaderCountsAReportOnceIfItsAcknowledgementIsLost() {
+    loseAcknowledgement();
+
+    assertEachByteIsCountedOnce();
+  }
+
+  @Test
+  void newLeaderDoesNotCountAnAcknowledgedReport() {
+    viewer.play(TITLE, 0);
+    cluster.runUntil(() -> sumReports(ViewingReport::serverKibibytes) > 0);
+    cluster.runFor(100);
+    cluster.getShard(TITLE, 0).electLeader();
+
+    assertEachByteIsCountedOnce();
+  }
+
+  @Test
+  @ExpectedFailure("repeated-report")
+  void newLeaderCountsAReportOnceIfItsAcknowledgementIsLost() {
+    loseAcknowledgement();
+    cluster.getShard(TITLE, 0).electLeader();
+
+    assertEachByteIsCountedOnce();
   }
 
   @Test
@@ -81,6 +108,22 @@ class ViewingReportTest {
     assertThat(sumReports(ViewingReport::startupMs)).isPositive().isCloseTo(startupMs, within(50L));
     assertThat(sumReports(ViewingReport::stallCount)).isEqualTo(1);
     assertThat(sumReports(ViewingReport::stallMs)).isEqualTo(10_000 - Timing.PIECE_DEADLINE_MS);
+  }
+
+  /** Plays until the shard has counted some bytes, and drops its reply. */
+  private void loseAcknowledgement() {
+    viewer.play(TITLE, 0);
+    cluster.runUntil(() -> sumReports(ViewingReport::serverKibibytes) > 0);
+    viewer.isOffline = true;
+    cluster.runFor(100);
+    viewer.isOffline = false;
+  }
+
+  private void assertEachByteIsCountedOnce() {
+    cluster.runFor(60_000);
+    viewer.stop();
+    cluster.runFor(30_000);
+    assertThat(sumReports(ViewingReport::serverKibibytes)).isEqualTo(countReceivedKibibytes(true));
   }
 
   private long sumReports(ToLongFunction<ViewingReport> value) {

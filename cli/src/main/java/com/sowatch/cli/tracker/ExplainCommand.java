@@ -113,7 +113,8 @@ public final class ExplainCommand implements Callable<Integer> {
 
   private static String formatCandidates(List<Explanation.Candidate> candidates) {
     if (candidates.isEmpty()) {
-      return "No live source has that piece, so the request would be refused with NO_SOURCE.";
+      return "No live source with a free slot has that piece. A viewer without a lease for it uses"
+          + " the title's origin, or is refused with NO_SOURCE if there is none.";
     }
     var table =
         new TextTable(

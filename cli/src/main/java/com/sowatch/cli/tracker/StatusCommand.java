@@ -140,13 +140,23 @@ public final class StatusCommand implements Callable<Integer> {
   private static String formatNodes(ClusterStatus status) {
     var table =
         new TextTable(
-            "NODE", "ZONE", "STATE", "ADMIN", "REPLICAS", "LEADS", "MAP", "KEYS", "HEALTH");
+            "NODE",
+            "ZONE",
+            "STATE",
+            "ADMIN",
+            "VERSION",
+            "REPLICAS",
+            "LEADS",
+            "MAP",
+            "KEYS",
+            "HEALTH");
     for (ClusterStatus.Node node : status.nodes()) {
       table.addRow(
           node.id(),
           Objects.requireNonNullElse(node.zone(), "-"),
           node.state(),
           node.adminUrl(),
+          Objects.requireNonNullElse(node.version(), "-"),
           node.replicaCount(),
           node.leaderCount(),
           formatOptional(node.mapVersion()),

@@ -63,6 +63,16 @@ class DrainCompletionTest {
 
   private static ClusterStatus.Node createNode(int id, String state, String health) {
     return new ClusterStatus.Node(
-        id, null, state, health, Endpoint.fromIpv4(id, 1), URI.create("x"), 0, 1, 0, List.of());
+        id,
+        null,
+        state,
+        health,
+        Endpoint.fromIpv4(id, 1),
+        URI.create("x"),
+        0,
+        1,
+        0,
+        List.of(),
+        null);
   }
 }

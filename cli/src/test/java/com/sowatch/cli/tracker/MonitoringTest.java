@@ -10,6 +10,7 @@ import com.sowatch.client.HttpAccountClient;
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.io.ProductVersion;
 import com.sowatch.server.web.WebGateway;
 import com.sowatch.server.web.WebGatewayConfig;
 import java.io.IOException;
@@ -56,6 +57,13 @@ class MonitoringTest {
                     text.contains("sowatch_tracker_viewers{")
                         && text.contains("sowatch_tracker_servers{"));
     allMetrics = metrics + fetchOtherRolesMetrics();
+  }
+
+  @Test
+  void statusAndMetricsNameTheVersion() {
+    assertThat(single.runner.runCommand("status")).contains("VERSION", ProductVersion.CURRENT);
+    assertThat(metrics)
+        .contains("sowatch_tracker_version{version=\"" + ProductVersion.CURRENT + "\"} 1");
   }
 
   private static String fetchOtherRolesMetrics() throws Exception {

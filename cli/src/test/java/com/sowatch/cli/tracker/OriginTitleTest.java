@@ -180,6 +180,8 @@ class OriginTitleTest {
     waitUntilPeerIsListed(true);
     assertThat(single.runner.runCommand("policy", "rollout", 0)).contains("rollout_percent: 0");
     waitUntilPeerIsListed(false);
+    assertThat(single.runner.runCommand("explain", "film", "127.0.0.1"))
+        .contains("with a free slot", "uses the title's origin");
 
     assertThat(single.runner.tryCommand("policy", "rollout", 101).errors()).contains("0 to 100");
     assertThat(single.runner.tryCommand("policy", "peers", "off", "--title=typo").errors())

@@ -217,7 +217,8 @@ public final class ClusterRoutes {
         report == null ? -1 : report.mapVersion(),
         view.layout().countReplicas(node.id()),
         Collections.frequency(view.findShardLeaderIds(), node.id()),
-        report == null ? List.of() : report.keyIds());
+        report == null ? List.of() : report.keyIds(),
+        report == null ? null : report.version());
   }
 
   private static ClusterStatus.Group describeGroup(

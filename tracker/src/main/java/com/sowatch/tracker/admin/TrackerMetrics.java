@@ -7,6 +7,7 @@ import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.auth.RejectionCause;
+import com.sowatch.protocol.io.ProductVersion;
 import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.NodeReport;
@@ -140,6 +141,10 @@ final class TrackerMetrics {
                     .mapToLong(
                         shard -> shard.statistics().viewerCounts().getOrDefault(reachability, 0))
                     .sum()));
+    addGauge(
+        "version",
+        "1, with the release of Sowatch as a label.",
+        Map.of(Labels.of("version", ProductVersion.CURRENT), 1L));
     MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
     addGauge("heap_used_bytes", "The used heap, garbage included.", heap.getUsed());
     addGauge("heap_limit_bytes", "The largest heap.", heap.getMax());

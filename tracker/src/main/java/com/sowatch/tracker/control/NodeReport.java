@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreachableShardIds see {@link UnreachableShardDetector}
  * @param isClockWrong see {@link ClockProbe}
  * @param isWarmingUp see {@link WarmUpPhase}
+ * @param version of Sowatch; null from dc6fd203
  */
 public record NodeReport(
     TrackerNode node,
@@ -45,7 +46,8 @@ public record NodeReport(
     List<Integer> otherFoundingNodeIds,
     List<Integer> unreachableShardIds,
     Boolean isClockWrong,
-    Boolean isWarmingUp) {
+    Boolean isWarmingUp,
+    @Nullable String version) {
   public NodeReport {
     // dc6fd203 sends none of these.
     otherFoundingNodeIds = Objects.requireNonNullElse(otherFoundingNodeIds, List.of());

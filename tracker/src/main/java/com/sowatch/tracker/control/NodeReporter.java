@@ -4,6 +4,7 @@ import com.sowatch.core.ServerContact;
 import com.sowatch.core.ShardContact;
 import com.sowatch.core.runtime.ThreadLoad;
 import com.sowatch.core.shard.Shard;
+import com.sowatch.protocol.io.ProductVersion;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.replication.ReplicationHost;
@@ -183,7 +184,8 @@ final class NodeReporter {
         host.listOtherFoundingNodeIds(),
         unreachableShardIds,
         !clockProbe.getProblem().isEmpty(),
-        WarmUpPhase.PROCESS.isRunning());
+        WarmUpPhase.PROCESS.isRunning(),
+        ProductVersion.CURRENT);
   }
 
   private boolean isCopyStale() {

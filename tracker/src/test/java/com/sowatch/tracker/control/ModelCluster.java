@@ -137,7 +137,8 @@ abstract class ModelCluster {
               List.of(),
               unreachableShardIds.getOrDefault(node.id(), List.of()),
               wrongClockIds.contains(node.id()),
-              warmingUpIds.contains(node.id())));
+              warmingUpIds.contains(node.id()),
+              null));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);
