@@ -2,13 +2,16 @@ package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.core.ranking.Explanation;
 import com.sowatch.protocol.Capabilities;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Hint;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.ViewerIds;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,30 @@ final class ShardPeerPolicyTest {
     assertThat(LongStream.of(cohort))
         .allMatch(new PeerPolicy(true, 6)::allowsViewer)
         .allMatch(id -> new PeerPolicy(true, 5).allowsViewer(id + 12_345));
+  }
+
+  @Test
+  void explanationListsTheCohortsPeersDuringARollout() {
+    var rollout = new PeerPolicy(true, 5);
+    long cohortPeerId = peerId;
+    while (!rollout.isInCohort(cohortPeerId)) {
+      cohortPeerId = fixture.addPeer(0, 4, 0, 50).peerId;
+    }
+
+    setPeers(rollout);
+    assertThat(explainSourceIds()).containsExactly(cohortPeerId);
+    setPeers(new PeerPolicy(false, 5));
+    assertThat(explainSourceIds()).isEmpty();
+  }
+
+  private List<Long> explainSourceIds() {
+    return fixture
+        .shard
+        .explain(Endpoint.parse("10.0.9.9:0"), ShardFixture.TITLE, 5, fixture.nowMs)
+        .candidates()
+        .stream()
+        .map(Explanation.Candidate::sourceId)
+        .toList();
   }
 
   private void setPeers(PeerPolicy peers) {

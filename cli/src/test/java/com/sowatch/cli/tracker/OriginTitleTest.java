@@ -167,8 +167,12 @@ class OriginTitleTest {
   void peerIsListedOnlyWhileEverySwitchAllowsIt() throws Exception {
     publishFilm("");
     startAccountService("");
-    assertSegments(openFilm(UnaryOperator.identity()), 0, SEGMENT_COUNT);
+    Viewer viewer = startViewer(UnaryOperator.identity());
+    assertSegments(viewer.openTitle("film"), 0, SEGMENT_COUNT);
     waitUntilPeerIsListed(true);
+    assertThat(single.runner.runCommand("explain", "film", viewer.getPeerId(), "--piece=0"))
+        .as("the ranking for the only holder")
+        .contains("No live source");
 
     single.runner.runCommand("policy", "peers", "off", "--title=film");
     waitUntilPeerIsListed(false);
@@ -414,9 +418,13 @@ class OriginTitleTest {
   }
 
   private OpenTitle openFilm(UnaryOperator<URI> signer) throws IOException {
+    return startViewer(signer).openTitle("film");
+  }
+
+  private Viewer startViewer(UnaryOperator<URI> signer) throws IOException {
     ViewerBuilder builder =
         Viewer.createBuilder(new HttpAccountClient(account.getUri()), directory.resolve("viewer"));
-    return resources.push(builder.setOriginSigner(signer).start()).openTitle("film");
+    return resources.push(builder.setOriginSigner(signer).start());
   }
 
   private void assertSegments(OpenTitle title, int firstIndex, int endIndex) throws IOException {

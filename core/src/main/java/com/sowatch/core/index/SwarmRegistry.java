@@ -114,10 +114,16 @@ public final class SwarmRegistry {
   }
 
   public boolean isServerOnly(int peer) {
-    return (policy.peers().computeAllowedPercent() < 100
-            && !policy.peers().allowsViewer(members.getPeerId(peer)))
+    return (policy.peers().computeAllowedPercent() < 100 && !isAllowedByRollout(peer))
         || (!serverOnlyIsps.isEmpty()
             && serverOnlyIsps.containsGroup(locator.getTopology(), locator.locateMember(peer)));
+  }
+
+  /** A transient member has no peer id, so it stands for a viewer in the cohort. */
+  private boolean isAllowedByRollout(int peer) {
+    return members.isTransient(peer)
+        ? policy.peers().computeAllowedPercent() > 0
+        : policy.peers().allowsViewer(members.getPeerId(peer));
   }
 
   /** Returns whether {@code viewer} may fetch that title from no peer. */

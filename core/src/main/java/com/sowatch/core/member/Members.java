@@ -134,6 +134,10 @@ public final class Members {
     return member;
   }
 
+  public boolean isTransient(int member) {
+    return !rows.get(member, HAS_ID);
+  }
+
   /** Nothing but a {@link #getReference reference} may name the member any longer. */
   public void removeMember(int member) {
     if (rows.get(member, HAS_ID)) {

@@ -88,7 +88,18 @@ public final class TitleRoutes {
       int leaderId,
       Explanation ranking,
       List<FleetStatus.Server> servers,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewerState viewer) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewerState viewer) {
+    /** The ranking is for an address, so it includes the viewer that is at that address. */
+    ShardExplanation withoutSource(long peerId) {
+      var filteredRanking =
+          new Explanation(
+              ranking.mapVersion(),
+              ranking.viewerGroup(),
+              ranking.freeRangeCount(),
+              ranking.candidates().stream().filter(source -> source.sourceId() != peerId).toList());
+      return new ShardExplanation(shardId, leaderId, filteredRanking, servers, viewer);
+    }
+  }
 
   public TitleRoutes(ControlPlane control, DataPlane dataPlane, Supplier<Topology> topology) {
     this.control = control;
@@ -254,23 +265,23 @@ public final class TitleRoutes {
             : (int) Routes.parseNumber("piece", pieceText, 0, title.getPieceCount() - 1);
     String peerIdText = call.getQueryParameter("peer_id");
     if (peerIdText != null) {
-      ViewerFinder.Match match =
-          viewers.findViewer(
-              Routes.parseNumber("peer_id", peerIdText, 0, Long.MAX_VALUE), title.id());
+      long peerId = Routes.parseNumber("peer_id", peerIdText, 0, Long.MAX_VALUE);
+      ViewerFinder.Match match = viewers.findViewer(peerId, title.id());
       ViewerState viewer = match.state();
       Reachability reachability =
           call.getQueryParameter("reachability") == null
               ? viewer.reachability()
               : parseReachability(call);
       return explainQuery(
-          new Query(
-              match.shardId(),
-              viewer.address(),
-              title.id(),
-              pieceText == null ? viewer.piece() : piece,
-              reachability,
-              false),
-          viewer);
+              new Query(
+                  match.shardId(),
+                  viewer.address(),
+                  title.id(),
+                  pieceText == null ? viewer.piece() : piece,
+                  reachability,
+                  false),
+              viewer)
+          .withoutSource(peerId);
     }
     Endpoint address = parseAddress(call);
     Topology map = topology.get();
