@@ -134,6 +134,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Where the time goes at full size](where-the-time-goes.md)
 - [The baseline commit](baseline.md)
 - [What release 0.1 measured](release-results.md)
+- [Tracker performance before the runs with 2M viewers](earlier-performance.md)
 - [The duration of `.ci/run` on two cores](test-duration.md)
 - [Checking admin writes under faults](admin-write-check.md)
 - [A review of the last round's changes to checks and documents](last-round-review.md)

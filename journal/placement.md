@@ -89,7 +89,7 @@ One run, with 40,000 modelled viewers on 3 trackers and 6 shards. A firewall rul
 Its three shards left after 8, 13 and 19 s, and none returned in the remaining minute. No piece was late.
 
 ## 1M viewers on separate machines
-[docs/performance.md](../docs/performance.md#1m-viewers-on-separate-machines) has the two valid runs, at 5fc575b (seed 301) and f231841 (seed 303). In the first, a machine that needed 1.4 times the others' CPU
+[earlier-performance.md](earlier-performance.md#1m-viewers-on-separate-machines) has the two valid runs, at 5fc575b (seed 301) and f231841 (seed 303). In the first, a machine that needed 1.4 times the others' CPU
 for an exchange inherited a shard, and its datagrams rose from 38,000 to 60,000 and, with retries, 84,000 a second, for 45 s. Successors by CPU cost and earlier moves were meant to end that.
 They cut the expiries from 16,500 to 1,000 but not the list p99, on a set of machines that was slower from the start (p99 of 100 ms against 63 ms). The second run's cause was not traced.
 A run between them was void: its first host was ready 6 s after the start time.

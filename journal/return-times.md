@@ -84,7 +84,7 @@ The same seeds then had no violation, and 3 failures: 102985, 103986 and 104203.
 The faults leave about a tenth more, or two shards on one tracker, which `sim` does not move for load. Ending the joins of a short pace after 30 s did not help them, and was dropped without a commit.
 
 ## Results
-[docs/performance.md](../docs/performance.md#overload) has the figures. Earlier real runs of `join-overload`, with moves for load, had 670 to 6,300 peer expiries and 79 to 88% of the goodput.
+[earlier-performance.md](earlier-performance.md#overload) has the figures. Earlier real runs of `join-overload`, with moves for load, had 670 to 6,300 peer expiries and 79 to 88% of the goodput.
 The packet-limit case with its defaults and seed 1 was void twice: the generator stalled for 13 and 16 s, and the checker then saw violations (in the second run, of `silence` in the warm-up).
 Each was that case's first run on its machine. The cause was not found. A third run, on the second machine and a later build, passed.
 Two more real runs of `join-overload`, on a slightly earlier build, had 0 and 1 peer expiries; the second was void by a generator lag of 113 ms.

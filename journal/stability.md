@@ -129,7 +129,7 @@ met the gate and expired no source; its list p99 was 295 ms in the kill's 5 s an
 - A link that has lost a datagram in its last 8 exchanges asks a dead leader twice. In one of three seeds of the kill, those were over 1% of a window's lists, and the p99 was 3.2 s. A memory of 2,
   or one that needs two losses, gave 151 ms, but left about 1.0% of the needs unanswered at three times a packet limit, against 0.7% and a limit of 1%. Neither was kept.
 - A refresh that is lost twice waits 6 s, so a tracker that drops a fifth of its datagrams shows a list p99 of seconds, although the viewers' lists stay valid.
-- `peak` at scale 0.25 on three shards misses every target ([figures](../docs/performance.md#a-failover-on-three-trackers), at 9a52084). The storm is gone, but a shard of 200,000 viewers is near its thread's capacity,
+- `peak` at scale 0.25 on three shards misses every target ([figures](earlier-performance.md#a-failover-on-three-trackers), at 9a52084). The storm is gone, but a shard of 200,000 viewers is near its thread's capacity,
   so it paces and refuses joins for 20 s after the kill, and again when leaders move back. That cause is inferred from the refusals, not traced. Viewers a core fell by 5 and 11%; the split of `Member`, the grant check,
   the standby and the pacer were not measured apart.
 - The end of an outage was detected only by an answered repair, so a viewer whose heartbeat came first asked for no rankings. Counting any list after 15 s of silence made `OverloadTest` miss its 1% (1.2%), and adding the pace

@@ -11,6 +11,7 @@ On one machine of 32 cores, the generator of 2M viewers lags in a fault, so [onl
 The smallest cluster for the first three is the six trackers and 16 generators of 6 vCPUs, 144 in all.
 
 After the first runs: does the [send throttle](send-throttle.md) end the collapse on real machines? Generators were lost to steal, so there are now 24 of 8 vCPUs.
+The last question was whether the fixes meet the gate, and what 100,000 and 500,000 viewers need through a power loss.
 
 ## Method
 Trackers, Raft, `fsync`, UDP and the delay are real; viewers and servers are [modelled](../docs/lab-cluster.md#cluster-mode), 94% of them as protocol viewers. The trackers are six VMs of 8 vCPUs in three zones, with 12 shards, heaps of 6 GB and an MTU of 1,500.
