@@ -45,3 +45,57 @@ Commit 9fb4fcece on AMD EPYC of the fourth generation, run 2 below. The steady s
 | Either, until the load is normal | Never | Never | [The collapse](send-throttle.md) |
 
 Machines mostly wait, but two single threads do not: a shard's, at 38 to 67%, and the tunnel's, at 60 to 71%. A tracker's loss adds half to the second, so the network is the first limit here, and then the size of a shard.
+
+## The second table
+Commit 69c42da3a, run 3, on the next generation of EPYC. The steady state is from 290 to 320 s, with 1.95M viewers. The machines differ from the first table's, so **no gain can be attributed**. Run 7 has later code, but no undisturbed period.
+
+| | Measured | Limit |
+|---|---|---|
+| Trackers' CPU for 218,000 exchanges a second | 7.2 cores, or 270,000 viewers a core | 3.3 cores |
+| Serving threads | 5.5 cores, or 25 µs an exchange: shard 46%, sending 17%, opening 11%, receiving and polling 7%, sealing 4% | 2.4 cores |
+| Replication; metrics and other tasks; compiler and collector | 1.3; 0.3; 0.08 cores | 0.9 cores together |
+| A typical list | **61 ms**: network 31, first decision to reply 17, the remainder 13 | 32.5 ms |
+| The slowest 1% | **About 120 ms**: the network's p99 is 52, and the commit's under 50 | The same |
+| A leading serving thread's time | Computing 35%, system calls 11%, waiting for a processor 5%, waiting for the next tick 49% | |
+| A tracker's 8 vCPUs | The process 15%, the tunnel and the kernel 20%, stolen 6%, waiting for the disk 1%, idle 58% | |
+
+| Phase, in seconds | Half of the trackers or shards | 90%, and all | Why the last were last |
+|---|---|---|---|
+| Start, until the ports listen | 5.0 | 6.0 | Slower machines |
+| The first map | 15.9 | 16.2 | They wait for the one that parses it |
+| A tracker's power loss, until its three shards are served | 1.6 | 1.8 | Loading 400,000 to 480,000 records takes 0.2 to 0.4 s after the election |
+| A zone's, until its four shards are served | 1.0 | 1.0 | |
+| Either, until list p99 stays under 0.5 s | | 20 and 30 | Clients come back over a whole interval, and each planned move redirects them again |
+
+## Runs
+These are all runs, one of each. They took 417 core-hours. None had a violation, but runs 2 and 6 could not compare lists with their sources. The warm-up was 195 s unless stated, so that initial viewers join over 120 s.
+Restarts came 10 to 22 s after the scenario's times, and power losses within 1 s, or 5 s for the zone in run 7.
+
+| | Commit; scenario; seed | Generators | Outcome |
+|---|---|---|---|
+| 1 | 9fb4fcece; `zone-faults`, warm-up of 135 s; 601 | 16 of 6 vCPUs | **Void**, and stopped before scoring: two generators fell 30 s behind |
+| 2 | The same | 30 of 6 | **Void**: a generator that lost 4 vCPUs to steal exited at 374 s. The other 29 show [a collapse](send-throttle.md) from the first power loss on: 4.3% refused, and a server share of up to 66% |
+| 3 | 69c42da3a; `zone-faults`; 601 | 24 of 8 | **Valid. The gate is missed only by 0.18% of refusals.** 3 of 14M pieces were late, and the server share rose by 1.2 points. List p99 was 0.56 s in the worst 5 s after the tracker's loss, and 0.93 s after the zone's. In the minute after each, 26 and 334 of about 1.3M live sources expired |
+| 4 | The same; `steady` with 1M joins to one title in 50 s, and a zone's loss 30 s into them; 602 | The same | Valid, and **overloaded**: 16% refused, and a server share of up to 65%. Hardly a piece was late. 150 s after the crowd, joins were still delayed and servers sent 25% |
+| 5 | The same; `steady` with 4M more viewers over 240 s; 603 | The same | Valid. **It breaks at 3.4M viewers**, with 17,000 joins and 420,000 acknowledgements a second. At 5M, those fell to 187,000, and the server share was 81% |
+| 6 | b8d5dffc0 with the throttle of 2308ed423; `ten-million`, 30 trackers; 604 | 56 of 8 | **Void, and overloaded from its first second**: 48% refused, 0.28% late, 173,000 viewers a core. Six generators lagged, and one exited |
+| 7 | 866bf0e1b; `zone-faults`; 605 | 20 of 8 | **Void**: one generator lagged 194 ms. **It also misses the gate by far**: 1.1% refused, a rise of 32 points, and list p99 of 30 to 40 s after each loss. It recovered within 70 to 90 s each time |
+| 8 | The same; 200 s of `peak` at 0.25 on 3 trackers of 4 vCPUs in one zone; 606 | 5 of 8 | Valid; the gate is met |
+| 9 | The same at 0.05, on 3 of 2 vCPUs; 607 | 2 of 8 | Valid; the gate is missed by 0.13% of refusals. One tracker lost 1.3 of its 2 vCPUs to steal |
+
+### What they found
+| Hard case | Cause | State |
+|---|---|---|
+| A collapse after one power loss | The network device dropped replies and replication alike | [Fixed](send-throttle.md) |
+| Clients did not find a moved shard | Followers took steal for a shortage of processors | [Fixed](send-throttle.md#followers-that-discarded-their-redirects) |
+| A restarted tracker stalled the others, and then led nothing | Catch-up at over 100 MB/s; a false finding of isolation | [Fixed](large-clusters.md#moves-after-a-restart) |
+| Joins were refused in the steady state of run 3 | Shards 2 and 9 shared one thread, beside five idle ones. I first blamed a hot title, and then the throttle | [Fixed](sharding.md) for new clusters |
+| One slow machine in six (run 7) | It lost 3.5 to 4.5 vCPUs for five minutes, and its shards were rightly moved away. Two others lost 2. The next loss then left four trackers at the tunnel's limit | Open: six trackers of this kind have no room for both |
+| Beyond the limit, goodput halves (run 5) | Each unanswered exchange is repeated at the successor, which redirects it: up to a third of all datagrams. The tunnel then queues requests for 2 to 6 s before the tracker sees them | Open |
+| A cold start of 10M (run 6) | 15,000 servers register with 60 cold shards at once. Commits took 750 ms and leaders changed. Trackers then refused 300,000 joins a second while many threads were 20 to 40% busy, probably because of limits that they had measured in that burst. A third of the machines also lost 2 to 4 vCPUs, and a round trip between trackers took 20 to 60 ms | Open. Whether 30 trackers carry 10M after a gradual start is **not known** |
+| In run 6, the slowest tracker's snapshot copies were cancelled 267 times in 200 s | Not found. Only that run had both the limit on catch-up and followers that far behind | Open |
+
+### What stands in the way
+The trackers' CPU is 2.2 times the limit, and a typical list 1.9 times. [serving-time.md](serving-time.md) has what is left in the serving thread.
+Neither decided these runs. A tracker's tunnel thread is 60 to 70% busy at 36,000 exchanges a second and saturates at 60,000 to 110,000, while a zone's loss needs 55,000 and its retries half as many again.
+Only fewer datagrams, or a network in the kernel, would change that. Run 3 shows the margin on good machines, and runs 2 and 7 its absence on bad ones.
