@@ -187,6 +187,30 @@ class LoginTest {
   }
 
   @Test
+  void titlesRefusalTakesPrecedenceOverTheLimitOnPeerIds() throws IOException {
+    String token = provider.issueToken("liam");
+    for (int i = 0; i < 30; i++) {
+      fetchCredential(token, null);
+    }
+    HttpAccountClient client = fixture.createClient(token);
+
+    assertThatThrownBy(() -> client.setFirstTitle("film").fetchCredential(null))
+        .hasMessageContaining("new_peer_ids_per_hour");
+    assertNotGranted(() -> client.setFirstTitle("series/1").fetchCredential(null));
+    fixture.single.runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
+    try {
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() ->
+              assertThatThrownBy(() -> client.setFirstTitle("film").fetchCredential(null))
+                  .isInstanceOf(TitleWithdrawnException.class));
+    } finally {
+      fixture.single.runner.runCommand("policy", "withdraw-title", "film", "--undo");
+      fixture.awaitDescriptor(provider.issueToken("kim"), "film");
+    }
+  }
+
+  @Test
   void rotatedKeyWorksAtOnceAndEndsTheRemovedOne() throws Exception {
     JWK newKey = new ECKeyGenerator(Curve.P_256).keyID("new").generate();
     String oldToken = provider.issueToken("frank");

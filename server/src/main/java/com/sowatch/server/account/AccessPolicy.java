@@ -22,6 +22,9 @@ interface AccessPolicy {
   Entitlement authorizeCredential(HttpCall call, @Nullable Token previous)
       throws HttpError, InterruptedException;
 
+  /** Throws 403 unless the title {@code name} is granted to a caller that may have no peer id. */
+  default void authorizeTitle(HttpCall call, String name) throws HttpError, InterruptedException {}
+
   /** Authorizes a descriptor. {@code viewer} is the caller's authentic, unexpired credential. */
   Entitlement authorizeDescriptor(HttpCall call, Token viewer)
       throws HttpError, InterruptedException;

@@ -225,7 +225,7 @@ public final class AccountService implements AutoCloseable {
     if (!catalogue.isCurrent()) {
       markStale(call); // This service may have missed a key rotation.
     }
-    Entitlement entitlement = access.authorizeCredential(call, previous);
+    Entitlement entitlement = authorizeCredential(call, previous);
     Instant expiry = now.plusSeconds(config.credentialSeconds());
     Credential credential =
         keys.readValue().issueCredential(Role.VIEWER, entitlement.peerId(), expiry, attested);
@@ -233,6 +233,21 @@ public final class AccountService implements AutoCloseable {
     sendSecret(
         call,
         new JoinGrant(grant, findFirstDescriptor(call, credential.token(), entitlement)).toJson());
+  }
+
+  /** A browser loads from its origin after a 429, so a refusal of the title takes precedence. */
+  private Entitlement authorizeCredential(HttpCall call, @Nullable Token previous)
+      throws HttpError, InterruptedException {
+    try {
+      return access.authorizeCredential(call, previous);
+    } catch (HttpError e) {
+      if (e.getStatus() == 429 && call.getQueryParameter("title") != null) {
+        String name = findTitleName(call);
+        access.authorizeTitle(call, name);
+        checkNotStopped(call, new TitleSelector(name, parseTitleId(call)));
+      }
+      throw e;
+    }
   }
 
   /** Leaves every error, wait and doubt to the request for the descriptor that then follows. */

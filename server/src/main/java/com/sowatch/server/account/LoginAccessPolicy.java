@@ -53,6 +53,11 @@ final class LoginAccessPolicy implements AccessPolicy {
   }
 
   @Override
+  public void authorizeTitle(HttpCall call, String name) throws HttpError, InterruptedException {
+    new Entitlement(0, verifyLogin(call, null)::grantsTitle).checkTitle(name);
+  }
+
+  @Override
   public Entitlement authorizeDescriptor(HttpCall call, Token viewer)
       throws HttpError, InterruptedException {
     Login login = verifyLogin(call, viewer);
