@@ -54,19 +54,20 @@ export class AccountClient {
   fetchCredential(
     previous: string | undefined,
     includesDescriptor: boolean,
+    titleId?: number,
   ): Promise<AccountResponse<CredentialGrant>> {
-    const query = includesDescriptor ? `?${this.formatQuery()}` : "";
+    const query = includesDescriptor ? `?${this.formatQuery(titleId)}` : "";
     return this.callService("POST", `v1/credentials${query}`, previous);
   }
 
-  /** A renewal passes `titleId`, since another encode may have taken the name. */
   fetchDescriptor(credential: string, titleId?: number): Promise<AccountResponse<Descriptor>> {
-    const query = this.formatQuery() + (titleId === undefined ? "" : `&id=${titleId}`);
-    return this.callService("GET", `v1/descriptor?${query}`, credential);
+    return this.callService("GET", `v1/descriptor?${this.formatQuery(titleId)}`, credential);
   }
 
-  private formatQuery(): string {
-    return `title=${encodeURIComponent(this.settings.title)}`;
+  /** An open title is selected by `titleId`, since another encode may have taken the name. */
+  private formatQuery(titleId: number | undefined): string {
+    const idQuery = titleId === undefined ? "" : `&id=${titleId}`;
+    return `title=${encodeURIComponent(this.settings.title)}${idQuery}`;
   }
 
   private async callService<Body>(

@@ -57,16 +57,22 @@ export class Grant {
     private readonly lifetime: AbortController,
   ) {}
 
+  /** With `previous`, the grant is for that descriptor's content, whatever has the name now. */
   static async open(
     account: AccountClient,
     profile: Profile,
     lifetime: AbortController,
+    previous: Descriptor | undefined,
   ): Promise<Grant> {
     const grant = new Grant(account, profile, lifetime);
     const requestMs = performance.now();
+    const titleId = previous?.title.id;
     const descriptor =
-      (await grant.renewCredential(true)) ??
-      (await account.fetchDescriptor(grant.credential.text)).body;
+      (await grant.renewCredential(true, titleId)) ??
+      (await account.fetchDescriptor(grant.credential.text, titleId)).body;
+    if (previous && descriptor.manifest_digest !== previous.manifest_digest) {
+      throw new SowatchError("unavailable", `title id ${titleId} now names other content`);
+    }
     grant.applyDescriptor(descriptor, requestMs);
     void grant.runRenewals();
     return grant;
@@ -187,9 +193,12 @@ export class Grant {
     this.nextRequestMs = performance.now() + delayMs * (0.5 + Math.random() / 2);
   }
 
-  private async renewCredential(isFirst: boolean): Promise<Descriptor | undefined> {
+  private async renewCredential(
+    isFirst: boolean,
+    titleId?: number,
+  ): Promise<Descriptor | undefined> {
     const requestMs = performance.now();
-    const { body } = await this.account.fetchCredential(this.profile.credential, isFirst);
+    const { body } = await this.account.fetchCredential(this.profile.credential, isFirst, titleId);
     this.lifetime.signal.throwIfAborted();
     const credential = new Credential(body.credential);
     this.profile.storeCredential(credential);

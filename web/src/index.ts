@@ -2,7 +2,8 @@ import type Hls from "hls.js";
 import type { Diagnostics, Events, State, Statistics } from "./events.js";
 import { attachHls } from "./hls.js";
 import { checkSharingMode, resolveOptions, type Options, type SharingMode } from "./options.js";
-import { attachShaka, type ShakaLibrary, type ShakaPlayer } from "./shaka.js";
+import { attachShaka } from "./shaka.js";
+import type { ShakaLibrary, ShakaPlayer } from "./shaka-types.js";
 import { Viewer } from "./viewer.js";
 
 export { SowatchError, type ErrorCode } from "./errors.js";

@@ -29,6 +29,9 @@ const IDENTITY_KEY = "identity";
 const MAX_PROFILE_COUNT = 4;
 const OPEN_TIMEOUT_MS = 5_000;
 
+/** A release is asynchronous. Without waiting for it, this page would take another profile. */
+let latestRelease: Promise<unknown> | undefined;
+
 /**
  * A peer id with its map version and its cache. A Web Lock gives it to one tab at a time. Without
  * storage, or beyond `MAX_PROFILE_COUNT` tabs, the peer id lasts for one page and nothing is cached.
@@ -60,6 +63,7 @@ export class Profile {
     const interrupt = () =>
       lifetime.abort(new SowatchError("interrupted", "the storage has been evicted"));
     const estimate = navigator.storage.estimate().catch(() => ({ quota: undefined }));
+    await latestRelease;
     for (let index = 0; index < MAX_PROFILE_COUNT; index++) {
       const name = `sowatch ${accountUrl} ${index}`;
       if (await tryLock(name, lifetime.signal)) {
@@ -200,11 +204,14 @@ export class Profile {
 /** Holds the lock until `signal` aborts. Resolves to false if another tab has it. */
 function tryLock(name: string, signal: AbortSignal): Promise<boolean> {
   return new Promise((resolve, reject) => {
-    navigator.locks
+    const release = navigator.locks
       .request(name, { ifAvailable: true }, (lock) => {
         resolve(lock !== null);
-        return lock && new Promise<void>((release) => addAbortListener(signal, release));
+        return lock && new Promise<void>((onAbort) => addAbortListener(signal, onAbort));
       })
       .catch(reject);
+    addAbortListener(signal, () => {
+      latestRelease = release;
+    });
   });
 }

@@ -1,11 +1,6 @@
 import { convertError } from "./errors.js";
+import type { ShakaLibrary, ShakaPlayer, ShakaRequest } from "./shaka-types.js";
 import type { Viewer } from "./viewer.js";
-
-interface ShakaRequest {
-  uris: string[];
-  method: string;
-  headers: Record<string, string>;
-}
 
 interface Operation {
   promise: Promise<unknown>;
@@ -13,26 +8,6 @@ interface Operation {
 }
 
 type SchemePlugin = (uri: string, request: ShakaRequest, ...rest: unknown[]) => Operation;
-
-/** The parts of the `shaka` namespace that are used. */
-export interface ShakaLibrary {
-  net: {
-    NetworkingEngine: { registerScheme(scheme: string, plugin: never): unknown };
-    HttpFetchPlugin: { parse(...parameters: never[]): unknown };
-  };
-  util: {
-    AbortableOperation: new (promise: Promise<never>, onAbort: () => Promise<unknown>) => unknown;
-    Error: new (severity: number, category: number, code: number, ...details: unknown[]) => unknown;
-  };
-}
-
-/** The parts of a `shaka.Player` that are used. */
-export interface ShakaPlayer {
-  getMediaElement(): HTMLMediaElement | null;
-  getNetworkingEngine(): {
-    registerRequestFilter(filter: (type: number, request: ShakaRequest) => void): unknown;
-  } | null;
-}
 
 // The values of Shaka's enumerations, which its API documents.
 const RequestType = { MANIFEST: 0, SEGMENT: 1 };

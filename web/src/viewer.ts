@@ -1,4 +1,4 @@
-import { AccountClient, type WebSettings } from "./account.js";
+import { AccountClient, type Descriptor, type WebSettings } from "./account.js";
 import type { Bytes } from "./bytes.js";
 import { convertError, SowatchError } from "./errors.js";
 import { Recorder, type Diagnostics, type State } from "./events.js";
@@ -46,6 +46,9 @@ export class Viewer {
   /** Lasts until the account service grants the title again, so that no outage bypasses it. */
   private refusal: SowatchError | undefined;
 
+  /** The player keeps its playlists across sessions, so each must open the first one's content. */
+  private firstDescriptor: Descriptor | undefined;
+
   constructor(private readonly settings: Settings) {
     this.url = settings.url ?? PLACEHOLDER_URL;
     this.account = new AccountClient(settings);
@@ -66,6 +69,8 @@ export class Viewer {
       } catch (thrown) {
         request.signal.throwIfAborted();
         const error = convertError(thrown);
+        // A server's or an origin's refusal leaves the session open, and must outlast it.
+        this.refusal = error.code === "refused" ? error : this.refusal;
         if (error.code === "unavailable" && this.settings.url !== undefined && !this.refusal) {
           this.bypassEndMs = this.opened ? performance.now() + BYPASS_MS : 0;
           this.setState("bypassed", error);
@@ -173,7 +178,7 @@ export class Viewer {
     pendingSettings.catch(() => undefined);
     const profile = await Profile.open(settings.accountUrl, lifetime);
     // A refusal takes precedence over every other failure, so the grant comes first.
-    const grant = await Grant.open(account, profile, lifetime);
+    const grant = await Grant.open(account, profile, lifetime, this.firstDescriptor);
     this.refusal = undefined;
     const webSettings = await pendingSettings;
     const missingFeature = findMissingFeature(profile, webSettings);
@@ -192,6 +197,7 @@ export class Viewer {
     });
     lifetime.signal.throwIfAborted();
     this.opened = { session, grant };
+    this.firstDescriptor ??= grant.descriptor;
     this.setState("active");
   }
 

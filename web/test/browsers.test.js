@@ -3,7 +3,7 @@ import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { availableParallelism, tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
-import { launchChromium, launchFirefox } from "./support/browsers.js";
+import { launchChromium, launchFirefox, waitUntil } from "./support/browsers.js";
 import { encodeTitle, ROOT, startCluster } from "./support/cluster.js";
 import { startSite } from "./support/site.js";
 import { Tab } from "./support/tab.js";
@@ -24,6 +24,7 @@ const PLAIN_TITLES = [
   "gateway",
   "solo",
   "gone",
+  "replaced",
 ];
 
 const RENDITION_OPTIONS = [
@@ -263,6 +264,20 @@ describe("the package", { concurrency }, () => {
     assert.ok((await tab.readRecord()).serverBytes > 0);
   });
 
+  it("keeps its peer id when the page replaces the player", async (test) => {
+    const options = { accountUrl: cluster.accountUrl, title: "solo", slotCount: 0 };
+    const tab = await playTitle(test, options);
+    await tab.playFor(0.5);
+
+    await tab.page.evaluate((each) => {
+      window.hls.destroy();
+      window.createSowatch(each);
+    }, options);
+
+    const { listEvents } = await tab.waitFor("a join", (each) => each.listEvents("join")[1]);
+    assert.equal(listEvents("join")[1].peerId, listEvents("join")[0].peerId);
+  });
+
   it("gives a second tab another peer id", async (test) => {
     const first = await playTitle(test, { title: "solo", slotCount: 0 });
     await first.playFor(0.5);
@@ -311,6 +326,29 @@ describe("the package", { concurrency }, () => {
     await tab.checkPlayback(locateTitle("solo"));
   });
 
+  it("stays with a replaced title when it joins again", async (test) => {
+    const tab = await playTitle(test, { title: "replaced" });
+    await tab.playFor(0.5);
+    await cluster.runCommand("publish", locateTitle("solo"), "--name", "replaced", "--replace");
+    const readTitleId = async (each, index) =>
+      (await each.waitFor("a join", ({ listEvents }) => listEvents("join")[index])).listEvents(
+        "join",
+      )[index].titleId;
+    const firstTitleId = await readTitleId(tab, 0);
+    const newcomer = await openTab(test);
+    await waitUntil("the replacement", async () => {
+      await startSowatch(newcomer, { title: "replaced" });
+      return (await readTitleId(newcomer, 0)) !== firstTitleId;
+    });
+
+    const devTools = await tab.page.createCDPSession();
+    await devTools.send("Storage.clearDataForOrigin", { origin: site.url, storageTypes: "all" });
+
+    assert.equal(await readTitleId(tab, 1), firstTitleId);
+    await tab.seek(90);
+    await tab.checkPlayback(locateTitle("replaced"));
+  });
+
   const prepareByCause = {
     WebRTC: () => delete window.RTCPeerConnection,
     storage: () => Object.defineProperty(window, "indexedDB", { value: undefined }),
@@ -352,6 +390,32 @@ describe("the package", { concurrency }, () => {
       assert.deepEqual(errors, [`manifestLoadError ${status}`]);
     }
     assert.ok(!site.requestedPaths.some((path) => path.startsWith("/refused/")));
+  });
+
+  it("does not bypass a server's refusal when the next join fails", async (test) => {
+    const options = { title: "solo", url: formatOriginUrl("solo"), sharing: "off" };
+    const tab = await openTab(test);
+    await startSowatch(tab, options);
+    await tab.waitFor("the start", ({ state }) => state === "active");
+    await tab.page.evaluate(() => {
+      window.fetch = async (url) =>
+        new Response("", { status: `${url}`.includes("/pieces/") ? 410 : 503 });
+    });
+    await tab.playWithHls();
+    await tab.page.evaluate(
+      () =>
+        new Promise((resolve) =>
+          window.hls.on("hlsError", (_, { response }) => response?.code === 410 && resolve()),
+        ),
+    );
+
+    await tab.page.evaluate(() => {
+      const { now } = Date;
+      Date.now = () => now() + 600_000;
+    });
+
+    const { state } = await tab.waitFor("the next join", (record) => record.state !== "active");
+    assert.equal(state, "refused");
   });
 
   it("stops a withdrawn title, although it is cached", async (test) => {
