@@ -150,6 +150,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Testing relays and the restart hold](testing-relays.md)
 - [Testing origins](testing-origins.md)
 - [Testing a launch by the docs](testing-launch.md)
+- [Testing the browser package](testing-browsers.md)
 
 ## Bugs
 
