@@ -178,6 +178,7 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Fixed
 
+- [blocked-refetch: a piece that was evicted before its turn was not fetched again](bugs/blocked-refetch.md)
 - [unreported-withdrawal: a withdrawal was confirmed without a follower that had just started](bugs/unreported-withdrawal.md)
 - [origins-5: a file that its only query selects is published as another file](bugs/origins-5.md)
 - [K18: overload control was not tried against real CPU saturation](bugs/K18.md)

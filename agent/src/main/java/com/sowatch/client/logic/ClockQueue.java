@@ -23,6 +23,9 @@ final class ClockQueue extends JobQueue {
   /** No piece from this one on has been skipped because it was held. */
   private int skippedEndPiece;
 
+  /** The highest {@link #nextPiece} before a rewind. */
+  private int rewoundEndPiece;
+
   /** The playback time of {@code piece} is {@code nowMs}. */
   ClockQueue(Title title, int piece, PieceInventory inventory, LinkEstimator link, long nowMs) {
     super(title, inventory, link);
@@ -42,7 +45,9 @@ final class ClockQueue extends JobQueue {
         link.isSerial(title.pieceBytes(), title.pieceDurationMs())
             ? 1
             : prefetchCount + slotCount + 1;
-    for (skipHeldPieces(); nextPiece < endPiece && jobs.size() < maxJobCount; skipHeldPieces()) {
+    for (skipHeldPieces();
+        nextPiece < endPiece && (jobs.size() < maxJobCount || isRefetchNext());
+        skipHeldPieces()) {
       long playbackTimeMs = getPlaybackTimeMs(nextPiece);
       // A prefetched piece that is not pinned could be evicted before its playback time.
       long startMs =
@@ -120,6 +125,11 @@ final class ClockQueue extends JobQueue {
     return anchorPlaybackTimeMs + (long) (piece - anchorPiece) * title.pieceDurationMs();
   }
 
+  /** The jobs from before a rewind may wait until their own turns, and must not block this one. */
+  private boolean isRefetchNext() {
+    return nextPiece < rewoundEndPiece && nextPiece < jobs.get(0).getPiece();
+  }
+
   private void skipHeldPieces() {
     int absentPiece = inventory.findNextAbsent(title.id(), nextPiece);
     if (absentPiece > nextPiece) {
@@ -147,6 +157,7 @@ final class ClockQueue extends JobQueue {
         // The player has probably read it already, and goes on, so the clock must go on too.
         addJob(piece, nowMs).abandonWait();
       } else {
+        rewoundEndPiece = Math.max(rewoundEndPiece, nextPiece);
         nextPiece = Math.min(nextPiece, piece);
         skippedEndPiece = piece;
       }

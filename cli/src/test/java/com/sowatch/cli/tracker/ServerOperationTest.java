@@ -183,7 +183,7 @@ class ServerOperationTest {
   void descriptorNamesTheAddressThatAServerTookDuringATrackerOutage() throws Exception {
     publishFilm();
     AccountService service = resources.push(roles.startAccountService(""));
-    fetchDescriptor(service);
+    await().atMost(TIMEOUT).ignoreExceptions().until(() -> fetchDescriptor(service) != null);
     single.stopTracker();
     ContentServer moved = resources.push(roles.startServer());
     server.close();
