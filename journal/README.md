@@ -74,6 +74,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [One policy for running transfers](transfer-policy.md)
 - [Titles that stay on an origin](origins.md)
 - [The viewer's logic in JavaScript](portable-agent.md)
+- [Browsers as peers](browser.md)
 - [Starving beside a free slot](server-search.md)
 - [A state directory that changes under the viewer](viewer-state.md)
 - [Keeping a peer id without an account database](viewer-identity.md)
