@@ -48,3 +48,14 @@ I expect that the gain comes from cached pieces that survive a seek, but did not
 | `lean-servers`, seed 1 | 91.5% | 91.1% |
 
 Simulated schedules 1 to 300 at 856e157, and 301 to 1,500 at 8c0e07a, had no violation.
+
+## Limits that only cost time
+
+- With 200,000 joins in a minute, one in a thousand [took 15 s](earlier-performance.md#200000-joins-in-a-minute) to get its first piece.
+- After the loss of a zone, or when most shards move at once, viewers briefly exceed the limit on their send rate, by up to 4%.
+- A new leader of a full shard needs 150 to 220 ms before it answers.
+- Until a large manifest has arrived, a viewer needs a server or the account service for hashes, and caches nothing. It asks for the manifest within 30 s.
+- With a round trip to the trackers above 400 ms, viewers lease whole slots, which raises the delivery cost.
+- The system test `core/check_scripted_promises` needs idle cores. A slow tracker serves the newest datagram of a burst first, and then ignores the earlier ones of that viewer.
+
+These bugs' files each end with one more: [core-3](bugs/core-3.md), [core-7](bugs/core-7.md), [late-shard](bugs/late-shard.md), [lists-6](bugs/lists-6.md), [trace-6](bugs/trace-6.md), [access-2](bugs/access-2.md), [writes-11](bugs/writes-11.md), [shared-file](bugs/shared-file.md), [sdk-3](bugs/sdk-3.md), [uplink-longer-route](bugs/uplink-longer-route.md), [record-1](bugs/record-1.md), [player-1](bugs/player-1.md), [K23](bugs/K23.md).

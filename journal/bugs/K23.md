@@ -9,3 +9,5 @@ From the journal, which had rejected a limit for each address, since a proxy or 
 **Slots.** On a full server, an address (IPv6: a /56) with more than 8 direct uploads loses its newest to a request from an address with at least 2 fewer (`UploadAdmission.reclaimExcessSlot`). Such viewers can be preempted, and resume by range; 13 addresses can still hold 100 slots. `DirectPathTest.identitiesOfOneNetworkYieldHalfOfTheSlotsToAnother` fails without the fix.
 
 **The limit stays.** Identities are free, so a server cannot tell a carrier's NAT from one client with many. Refusing only that address's new requests would avoid preemption, but its running uploads last up to 30 s, against the other viewer's 4 s deadline.
+
+**Remaining limit.** On a full server, an address with over 8 direct uploads can lose one to another address, also if it is a carrier-grade NAT.

@@ -11,3 +11,5 @@ Found by a model testing publishing and servers. All copied bytes came from an I
 **Limit.** A server that listens on a private address behind a NAT is still unmapped, unless its credential attests the public one.
 
 **Test.** `ServerCopyTest.wildcardIsLocatedAtTheCallersAddress` fails without the fix. The reproduction passes with both wildcards.
+
+**Remaining limit.** A server that listens on an unmapped private address may copy from distant servers.

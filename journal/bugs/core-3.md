@@ -41,3 +41,5 @@ Bursts of loss that end by themselves look like a limit that the pace has reliev
 
 **Tests.** `PacketLimitEstimatorTest` has its 30% again, and `lossThatContinuesAtAlmostNoRateIsIgnored`. `heavyLossIsNeverIgnoredForLong` asserted the bug: that a loss of 35% at two rates is
 a limit. `heavyLossIsNotIgnoredForLongIfTheRateStaysLow` and `limitIsFoundBesideHeavyRandomLoss` keep what it protected. `NodeAdmissionTest` covers the second fix.
+
+**Remaining limit.** When heavy random packet loss begins, trackers delay viewers for 10 to 30 s.

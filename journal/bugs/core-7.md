@@ -23,3 +23,5 @@ So on a shared machine, most of a thread's load is the wait for a processor.
 **What remains.** An exchange's work grows with the record, so a bound on the shard's work must refuse some below 20 a second. By calculation it now takes about 700 ids to delay that peer's heartbeats.
 
 **Test.** `ShardCapacityTest`, and for the second fix its `frequentExchangesOfLargeRecordsLogLittleAndDelayNoOtherPeer`; for the third, `largestRecordsThatExhaustTheSharedRateShutOutNoSmallerOne`.
+
+**Remaining limit.** A peer with over 256 ranges in a shard can get `OVERLOADED` below its rate limit.

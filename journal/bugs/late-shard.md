@@ -14,3 +14,5 @@ It stays if every follower has a slow disk or a late shard itself: a transfer wo
 **Rejected.** Judging each shard by its exchanges, which also fall when its titles move away.
 
 **Tests.** `IsolationTest.oneShardWithLateCommitsMoves` fails if the planners ignore the report; `HeldExchangesTest.leaderReportsCommitsThatHaveLongBeenLate` has the signal. In the reproduction, the shard has a new leader 16 s after the delay starts, and nothing else moves (1 run).
+
+**Remaining limit.** A shard with late commits stays on its tracker if every follower has a slow disk or a late shard too.

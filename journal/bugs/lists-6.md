@@ -10,3 +10,5 @@ Status: fixed
 The shards move after 10 to 30 s, not the 8 s of other late commits.
 
 **Tests.** `LeaderReachabilityTest`. The reproduction passed in 3 of 3 runs, two of them with the control leader delayed.
+
+**Remaining limit.** A tracker behind a slow link loses its shards only after 10 to 30 s.

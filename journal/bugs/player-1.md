@@ -11,3 +11,5 @@ Found by a model testing the SDK and `watch`. At the connection limit, beside 30
 **Cost.** Downloads of manifests beyond half of the connection limit still count as idle. They need no slot, and otherwise slow readers could exclude every new connection.
 
 **Test.** `DirectPathTest.manifestsKeepAtMostHalfOfTheConnectionsFromEviction` failed without the fix. The reproduction passes.
+
+**Remaining limit.** At its connection limit, a server protects manifest downloads on only half of its connections.

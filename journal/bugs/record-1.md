@@ -11,3 +11,5 @@ Found by a model auditing playback under faults. A shard changed its leader whil
 **Cost.** If every server refuses, `openTitle` fails 5 s later. During an outage, a drained or retired server can be a viewer's last choice. A server is still unknown if no answer to that account service has named it.
 
 **Tests.** `StaleDescriptorTest`, `ManifestFetcherTest.serverOfARenewedDescriptorIsAsked` and `LocationOutageTest.omittedServerIsNamedOnlyDuringAnOutageAndOnAnUnusedEndpoint` fail without the fix.
+
+**Remaining limit.** During a tracker outage, a drained server can be a viewer's last choice.

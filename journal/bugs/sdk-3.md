@@ -13,3 +13,5 @@ The first version spaced all requests, so that each dead server then cost 2.8 s.
 **Cost.** After such a stall, each server that accepts a connection and sends nothing delays the search by 2.8 s.
 
 **Test.** `SlowPathTest.searchDoesNotKeepReplacingWinnersThatPause` failed without the fix, and `earlyStallDoesNotSlowTheSearchAmongSilentServers` with its first version. In one run of the reproduction every viewer got pieces, but the first still took 14 to 56 s at those rates. With the second version and queues of 6 to 64 kB, it took 14 to 63 s.
+
+**Remaining limit.** After an early stall, each server that accepts a connection and sends nothing delays a search by 2.8 s.

@@ -22,3 +22,5 @@ Three DASH periods that played one file made a title of 2 Mbit/s one of 60 Mbit/
 **Limit.** The segment index is not read, so an indexed file whose periods omit its start or end is still paced too fast.
 
 **Test.** `SharedFileTest` fails with the first rendition's duration.
+
+**Remaining limit.** DASH periods that omit the start or end of an indexed file are prefetched too fast.

@@ -13,3 +13,5 @@ Found by a model testing operations under load. When 1,500 viewers of a title le
 **Left.** If nine tenths of a tracker's viewers vanish at once without notice, it cannot tell that from a cut, and gives up its shards. So it does if they leave in a term's first 15 s.
 
 **Test.** `ShardLivenessTest.leaderExpectsNoHeartbeatsFromViewersThatHaveLeft`, which fails without the fix.
+
+**Remaining limit.** If nine tenths of a tracker's viewers vanish at once, it gives up its shards as if it were cut off.

@@ -13,3 +13,5 @@ Found by a model reading `UplinkMonitor`; not reproduced on the real programs.
 An attempt to avoid that cost failed ([paths-3](paths-3.md)).
 
 **Test.** `UplinkMonitorTest.uploadsAreTriedAgainDuringALastingDelay` failed without the fix.
+
+**Remaining limit.** A viewer that has stopped uploading for its household's sake tries again only after 10 minutes of constant delay.

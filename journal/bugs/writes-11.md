@@ -11,3 +11,5 @@ Found by a model that tried to break the fix of [records-2](records-2.md). With 
 **Limits.** A hung file delays the start by 10 s. At most 240 blocked reads and 1,000 blocked files are bypassed. A tester then found [catalog-10](catalog-10.md) and [catalog-11](catalog-11.md).
 
 **Tests.** `HungFileTest.blockedReadsOfOneTitleLeaveThreadsForOthers` and `ContentDirectoryTest.fileThatBlocksAScanEndsOnlyItsOwnReport` fail without the fix. All three reproductions pass. `HungFileTest.hungDeletionDelaysNoOther` fails without the deletion's thread.
+
+**Remaining limit.** A hung title file delays a server's start by 10 s.
