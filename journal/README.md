@@ -145,6 +145,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [An audit after explicit founding and the new fetch logic](audit-explicit-founding.md)
 - [A review of the checks that changed with explicit founding](replaced-checks-review.md)
 - [An audit of hints, relays and the shared log](audit-hints-and-relays.md)
+- [An audit of the login and the rollout](audit-login-and-rollout.md)
 - [Testing diverged histories](testing-diverged-histories.md)
 - [Testing founding, rollbacks and the upgrade](testing-founding-and-upgrade.md)
 - [Testing verified blocks](testing-blocks.md)
@@ -157,6 +158,7 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Open
 
+- [slow-founding: `cluster init --from` says that nothing was changed after it has restored](bugs/slow-founding.md)
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
 - [restarted-snapshot: a slow follower's snapshot downloads never finish under overload](bugs/restarted-snapshot.md)
 - [K12: a restart beside a dead voter stops the group](bugs/K12.md)
