@@ -117,3 +117,19 @@ In its second run, a lease and a record also lasted 17 s longer than usual, beca
 That fits the limit of [trace-6](bugs/trace-6.md), since the 1,500 joiners vanish without notice, but no log line gives the reason for a move.
 
 **A slow import.** The first `large_import_survives_failover` passed, but took 655 s while other processes shared its cores. Of nine imports, one was killed after 200 s, and six exited with "another write changed the divergence" while followers were reporting. The second run took 328 s and four imports, which all succeeded.
+
+## After the login, browsers and the send throttle
+These are first attempts, on a machine with a load of 41 to 140 on 32 cores. [The audit](audit-login-and-rollout.md) ran `audit`, `control`, `divergence` and `restore`.
+
+| Commit | Passed | Failed | Setup failed | Expected failures |
+|---|---|---|---|---|
+| 2e77e107 | 88 | 2 | 0 | 0 |
+| 4e74f7c4, other tests | 56 | 0 | 1 | 2 |
+
+| Test | Result |
+|---|---|
+| `origins/private_bucket_on_local_cluster` | Exact bytes, but two groups had no leader at the end. Probably starvation; a repeat passed |
+| `swarm/third_slow_server_is_kept` | A read took 4.2 s of the 4 allowed, and 3.9 s in a repeat. A regression is not excluded |
+| `cases/slow_viewers_back_off_source` | Its own control failed on the overloaded machine |
+
+17 were not run: nine of `load`, five of `access`, `cases/packet-limit`, `core/check_scripted_promises` and `maps/restore_stops_following`. So the new pacing is largely unchecked on real processes.

@@ -57,3 +57,7 @@ The compiler's further fall to 0.09 cores was not isolated. The control plane's 
 | One thread for each shard | A thread saturates at about 35,000 exchanges a second, and the busiest is at 75 to 85% in `steady`, so its batch interval cannot grow |
 
 Even a shard that never searched would leave 21 µs. The target therefore needs fewer exchanges, and a source's 10 s and a refresh's 20 s allow only about a fifth fewer.
+
+## With a search at every refresh
+4e74f7c4 alternated with dc6fd203 by the same method: 227,929, 219,830 and 211,957 viewers a core against 90,295, 95,370 and 93,125. **That is 2.36 times, so 2.5 is missed.**
+List p99 was 42 to 43 ms against 33 to 34. No run had a violation. This commit also has savings reports and revocations, whose costs were not timed apart.
