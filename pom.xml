@@ -6,7 +6,7 @@
 
   <groupId>com.sowatch</groupId>
   <artifactId>sowatch-parent</artifactId>
-  <version>0.4.0-SNAPSHOT</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Sowatch</name>
 

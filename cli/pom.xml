@@ -7,7 +7,7 @@
   <parent>
     <groupId>com.sowatch</groupId>
     <artifactId>sowatch-parent</artifactId>
-    <version>0.4.0-SNAPSHOT</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>sowatch-cli</artifactId>
