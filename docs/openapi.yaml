@@ -142,7 +142,7 @@ paths:
       summary: Found a cluster on empty seeds. Until then they answer 503 on every route that is not public.
       description: >
         Send it to a seed. It commits the whole backup or nothing, and returns once the cluster accepts writes.
-        A repetition with the same body succeeds until the first other write.
+        A repetition with the same body succeeds if it has the same request id, or precedes the first other write.
       parameters:
         - $ref: '#/components/parameters/RequestId'
         - $ref: '#/components/parameters/BaseRevision'

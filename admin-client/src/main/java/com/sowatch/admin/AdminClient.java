@@ -352,10 +352,14 @@ public final class AdminClient implements AutoCloseable {
 
   /** Returns what adds the two headers of one write, with the base at {@code revisionPath}. */
   public Consumer<HttpRequest.Builder> fetchGuardHeaders(String revisionPath) throws IOException {
+    return fetchGuardHeaders(revisionPath, createRequestId());
+  }
+
+  Consumer<HttpRequest.Builder> fetchGuardHeaders(String revisionPath, String requestId)
+      throws IOException {
     long baseRevision =
         readJson(
             sendRequest(revisionPath, request -> request.timeout(REVISION_TIMEOUT)), Long.class);
-    String requestId = createRequestId();
     return request ->
         request
             .header(REQUEST_ID_HEADER, requestId)

@@ -10,8 +10,11 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The operator's client of the route that founds a cluster. */
-public record FoundingClient(AdminClient client) {
+/**
+ * The operator's client of the route that founds a cluster. All its attempts have one {@code
+ * requestId}, by which trackers recognize their founding even after other writes.
+ */
+public record FoundingClient(AdminClient client, String requestId) {
   public static final String PATH = "/v1/founding";
   public static final String BASE_PATH = PATH + "/revision";
   public static final String BACKUP_MEDIA_TYPE = "application/zip";
@@ -21,6 +24,10 @@ public record FoundingClient(AdminClient client) {
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+  public FoundingClient(AdminClient client) {
+    this(client, AdminClient.createRequestId());
+  }
 
   /**
    * Founds a cluster on empty seeds, and returns once it accepts writes.
@@ -46,7 +53,8 @@ public record FoundingClient(AdminClient client) {
     while (true) {
       try {
         return AdminClient.readJson(
-            client.sendRequest(PATH, customizer.andThen(client.fetchGuardHeaders(BASE_PATH))),
+            client.sendRequest(
+                PATH, customizer.andThen(client.fetchGuardHeaders(BASE_PATH, requestId))),
             Founding.class);
       } catch (HttpError e) {
         if ((e.getStatus() != 503 && !e.isRetryable()) || System.nanoTime() - deadlineNs > 0) {

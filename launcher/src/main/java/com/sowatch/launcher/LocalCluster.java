@@ -224,9 +224,10 @@ public final class LocalCluster implements AutoCloseable {
   /** Founds a cluster on empty trackers, from {@code backup} if it is not null. */
   public Founding foundCluster(@Nullable Path backup) throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + READY_TIMEOUT.toNanos();
+    var client = new FoundingClient(getAdminClient());
     while (true) {
       try {
-        return new FoundingClient(getAdminClient()).foundCluster(backup, Duration.ofSeconds(1));
+        return client.foundCluster(backup, Duration.ofSeconds(1));
       } catch (HttpError e) {
         checkTrackersAlive();
         if (e.getStatus() != 503 || System.nanoTime() - deadlineNs > 0) {

@@ -18,9 +18,11 @@ public final class PortBlock implements AutoCloseable {
   public static final int PORT_COUNT = 15;
 
   /** The blocks end below 16,384, where the ephemeral range starts on some systems. */
-  private static final int FIRST_PORT = 10_000;
+  static final int BLOCK_COUNT = 393;
 
-  private static final int BLOCK_COUNT = 399;
+  /** Above 10080, the highest port that browsers refuse. */
+  private static final int FIRST_PORT = 10_096;
+
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   private final ServerSocket reservation;
@@ -31,16 +33,18 @@ public final class PortBlock implements AutoCloseable {
 
   public static PortBlock reserve() throws IOException {
     for (int attempt = 1; ; attempt++) {
-      int firstPort =
-          FIRST_PORT + ThreadLocalRandom.current().nextInt(BLOCK_COUNT) * (PORT_COUNT + 1);
       try {
-        return reserveAt(firstPort);
+        return reserveAt(getFirstPort(ThreadLocalRandom.current().nextInt(BLOCK_COUNT)));
       } catch (BindException e) {
         if (attempt == MAX_ATTEMPT_COUNT) {
           throw new IOException("found no " + PORT_COUNT + " free ports on loopback", e);
         }
       }
     }
+  }
+
+  static int getFirstPort(int blockIndex) {
+    return FIRST_PORT + blockIndex * (PORT_COUNT + 1);
   }
 
   /** Reserves the block from {@code firstPort} if it is free, else another. */

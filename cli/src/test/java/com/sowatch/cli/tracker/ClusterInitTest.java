@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.Founding;
 import com.sowatch.admin.FoundingClient;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.http.HttpError;
@@ -70,6 +71,26 @@ class ClusterInitTest {
       single.runner.runCommand("policy", "server-price", 7);
       assertThat(single.runner.tryCommand("cluster", "init").errors())
           .contains("already initialized");
+      assertThat(single.runner.runCommand("policy", "show")).contains("server_price: 7");
+    }
+  }
+
+  /** slow-founding: the first answer is a timeout, and a write precedes the client's retry. */
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void retryOfTheFoundingRequestSucceedsAfterAnotherWrite() throws Exception {
+    try (var single = SingleTracker.startUnfounded(directory)) {
+      single.foundCluster();
+      Path backup = directory.resolve("backup.zip");
+      single.runner.runCommand("backup", backup);
+      single.emptyDisk();
+      var client = new FoundingClient(single.client);
+      Founding founding = client.foundCluster(backup, TIMEOUT);
+      single.runner.runCommand("policy", "server-price", 7);
+
+      assertThat(client.foundCluster(backup, TIMEOUT)).isEqualTo(founding);
+      assertThat(single.runner.tryCommand("cluster", "init", "--from", backup).errors())
+          .contains("an earlier request founded it from this backup");
       assertThat(single.runner.runCommand("policy", "show")).contains("server_price: 7");
     }
   }

@@ -120,7 +120,7 @@ public final class BackupRoutes {
     var body = new PushbackInputStream(new BufferedInputStream(call.getRequestBody()));
     try {
       call.checkQueryNames(List.of());
-      long base = WriteHeaders.fromCall(call, FoundingClient.BASE_PATH).base();
+      WriteHeaders headers = WriteHeaders.fromCall(call, FoundingClient.BASE_PATH);
       // On a hung disk the request would block, and the client try no other tracker.
       String diskProblem = control.findDiskProblem();
       if (!diskProblem.isEmpty()) {
@@ -128,11 +128,11 @@ public final class BackupRoutes {
       }
       int firstByte = body.read();
       if (firstByte < 0) {
-        return control.getFounder().foundCluster(base, null);
+        return control.getFounder().foundCluster(headers, null);
       }
       body.unread(firstByte);
       try {
-        return control.getFounder().foundCluster(base, readBackup(body, readTimeMs(call)));
+        return control.getFounder().foundCluster(headers, readBackup(body, readTimeMs(call)));
       } finally {
         deleteStagingDirectory();
       }

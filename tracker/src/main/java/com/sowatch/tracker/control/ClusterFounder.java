@@ -48,46 +48,66 @@ public final class ClusterFounder {
   }
 
   /**
-   * Returns once the cluster accepts writes. A repetition succeeds until the first admin write.
-   * After a {@link ReplicationException} the cluster may be founded, and then has the whole backup.
+   * Returns once the cluster accepts writes. A repetition succeeds if it has the founding's request
+   * id, or precedes the first admin write. After a {@link ReplicationException} the cluster may be
+   * founded, and then has the whole backup.
    */
-  public Founding foundCluster(long base, @Nullable Backup backup)
+  public Founding foundCluster(WriteHeaders headers, @Nullable Backup backup)
       throws IOException, InterruptedException {
     List<Seeds.State> states = seeds.collectStates();
     Seeds.State used = states.stream().filter(each -> each.data() != null).findAny().orElse(null);
     if (used == null) {
-      if (base != computeBase(states)) {
+      if (headers.base() != computeBase(states)) {
         throw Seeds.describeChange();
       }
-      ControlTable.Page table = createTable(states, backup);
+      ControlTable.Page table = createTable(states, backup, headers.requestId());
       seeds.commitTable(states, table);
       LOG.info("founded the cluster {}", backup == null ? "empty" : "from a backup");
       return awaitFormation(table);
     }
     // A seed that has the table of an interrupted request passes it on at once.
     awaitCopy();
-    FirstTable.Origin origin = FirstTable.findUnchangedOrigin(store.getCopy());
-    if (origin != null
-        && Objects.equals(
-            origin.backupDigest(), backup == null ? null : backup.table.getDigest())) {
+    if (findRepeatedFounding(headers, backup) != null) {
       awaitLeader();
-      if (origin.equals(FirstTable.findUnchangedOrigin(store.getCopy()))) {
-        return origin.founding();
+      Founding founding = findRepeatedFounding(headers, backup);
+      if (founding != null) {
+        return founding;
       }
     }
+    String evidence =
+        backup != null && findOriginWithSource(backup) != null
+            ? "an earlier request founded it from this backup, and other writes have followed"
+            : "node %d %s".formatted(used.node().id(), used.data());
     throw new HttpError(
             409,
-            ("the cluster is already initialized, and nothing was changed: node %d %s. To found"
+            ("the cluster is already initialized, and nothing was changed: %s. To found"
                     + " another, stop every tracker, and move the seeds' data directories aside")
-                .formatted(used.node().id(), used.data()))
+                .formatted(evidence))
         .withCode(INITIALIZED_CODE);
+  }
+
+  private @Nullable Founding findRepeatedFounding(WriteHeaders headers, @Nullable Backup backup) {
+    FirstTable.Origin origin = findOriginWithSource(backup);
+    return origin != null
+            && (headers.requestId().equals(origin.requestId())
+                || !FirstTable.hasAdminWrite(store.getCopy()))
+        ? origin.founding()
+        : null;
+  }
+
+  /** Returns the cluster's origin if it was founded from {@code backup}, or empty for null. */
+  private FirstTable.@Nullable Origin findOriginWithSource(@Nullable Backup backup) {
+    FirstTable.Origin origin = FirstTable.findOrigin(store.getCopy());
+    String digest = backup == null ? null : backup.table.getDigest();
+    return origin != null && Objects.equals(origin.backupDigest(), digest) ? origin : null;
   }
 
   private static long computeBase(List<Seeds.State> states) {
     return TermHistory.hashText(states.stream().map(Seeds.State::nonce).toList().toString());
   }
 
-  private static ControlTable.Page createTable(List<Seeds.State> states, @Nullable Backup backup)
+  private static ControlTable.Page createTable(
+      List<Seeds.State> states, @Nullable Backup backup, String requestId)
       throws IOException, InterruptedException {
     Seeds.State first = states.getFirst();
     for (Seeds.State state : states) {
@@ -102,14 +122,14 @@ public final class ClusterFounder {
     List<TrackerNode> nodes = states.stream().map(Seeds.State::node).toList();
     Layout layout = Layout.foundCluster(nodes, first.shardCount());
     if (backup == null) {
-      return FirstTable.createEmpty(layout);
+      return FirstTable.createEmpty(layout, requestId);
     }
     long minMapVersion =
         Math.max(
             backup.timeMs, LostVersions.readVersions(backup.table.getTable()).mapVersion() + 1);
     FirstTable.StagedMaps maps =
         backup.maps.stageMaps(nodes.stream().map(TrackerNode::adminUrl).toList(), minMapVersion);
-    return FirstTable.createFromBackup(layout, backup.table, maps, backup.timeMs);
+    return FirstTable.createFromBackup(layout, backup.table, maps, backup.timeMs, requestId);
   }
 
   private static String describeSettings(Seeds.State state) {
@@ -121,7 +141,7 @@ public final class ClusterFounder {
     var table = new ControlTable();
     table.applyPage(page, true);
     awaitLeader();
-    return Objects.requireNonNull(FirstTable.findUnchangedOrigin(table)).founding();
+    return Objects.requireNonNull(FirstTable.findOrigin(table)).founding();
   }
 
   private void awaitCopy() throws InterruptedException {

@@ -24,7 +24,7 @@ public final class FirstTable {
       List.of("control/", "guards/", "servers/", "maps/", "split-codes");
 
   /** How the cluster was founded. {@code backupDigest} is null without a backup. */
-  record Origin(Founding founding, @Nullable String backupDigest) {}
+  record Origin(Founding founding, @Nullable String backupDigest, @Nullable String requestId) {}
 
   /**
    * A backup's maps, stored on the seeds under a new version.
@@ -37,8 +37,9 @@ public final class FirstTable {
 
   private FirstTable() {}
 
-  static ControlTable.Page createEmpty(Layout layout) {
-    var origin = new Origin(new Founding(FoundingGuard.createFoundingId(), 0, 0, 0, 0), null);
+  static ControlTable.Page createEmpty(Layout layout, String requestId) {
+    var origin =
+        new Origin(new Founding(FoundingGuard.createFoundingId(), 0, 0, 0, 0), null, requestId);
     return createPage(List.of(), createValues(layout, origin), 1);
   }
 
@@ -49,7 +50,7 @@ public final class FirstTable {
    * @param nowMs the Unix time that the epoch and the routing version are taken from
    */
   static ControlTable.Page createFromBackup(
-      Layout layout, ControlBackup backup, StagedMaps maps, long nowMs) {
+      Layout layout, ControlBackup backup, StagedMaps maps, long nowMs, String requestId) {
     ControlTable table = backup.getTable();
     var founding =
         new Founding(
@@ -61,7 +62,7 @@ public final class FirstTable {
     Map<String, String> values =
         createValues(
             copyPinnedSplits(layout, ControlBackup.parseLayout(table), maps.topology),
-            new Origin(founding, backup.getDigest()));
+            new Origin(founding, backup.getDigest(), requestId));
     values.putAll(maps.values);
     values.putAll(
         RoutingVersion.planRaise(LostVersions.readVersions(table).routingVersion(), nowMs));
@@ -77,12 +78,14 @@ public final class FirstTable {
     return createPage(entries, values, ControlTable.getFirstRevision(epoch));
   }
 
-  /** Returns the origin of {@code table}, or null if it has none or an admin write has followed. */
-  static @Nullable Origin findUnchangedOrigin(ControlTable table) {
+  /** Returns null if {@code table} is empty, or an earlier release founded it. */
+  static @Nullable Origin findOrigin(ControlTable table) {
     String text = table.getEntry(ORIGIN_KEY).value();
-    return text == null || !table.getValues(WriteGuard.KEY_PREFIX).isEmpty()
-        ? null
-        : Json.MAPPER.readValue(text, Origin.class);
+    return text == null ? null : Json.MAPPER.readValue(text, Origin.class);
+  }
+
+  static boolean hasAdminWrite(ControlTable table) {
+    return !table.getValues(WriteGuard.KEY_PREFIX).isEmpty();
   }
 
   private static Map<String, String> createValues(Layout layout, Origin origin) {

@@ -136,7 +136,7 @@ class FirstTableTest {
     group =
         new MockControlGroup(
             directory,
-            FirstTable.createFromBackup(LAYOUT, backup, maps, time.toEpochMilli()),
+            FirstTable.createFromBackup(LAYOUT, backup, maps, time.toEpochMilli(), "request"),
             false);
     node = group.addNode();
     node.store.confirmCopy();

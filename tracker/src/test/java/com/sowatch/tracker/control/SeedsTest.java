@@ -62,7 +62,8 @@ class SeedsTest {
 
     void foundCluster(List<Seeds.State> states) throws IOException, InterruptedException {
       List<TrackerNode> founders = states.stream().map(Seeds.State::node).toList();
-      seeds.commitTable(states, FirstTable.createEmpty(Layout.foundCluster(founders, 1)));
+      seeds.commitTable(
+          states, FirstTable.createEmpty(Layout.foundCluster(founders, 1), "request"));
     }
 
     @Override
