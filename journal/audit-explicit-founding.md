@@ -61,7 +61,7 @@ The longest read followed a seek beside two paused servers. The prefetch of the 
 | Access | Invalid passes, passes for other content, ticket subjects; withdrawals on trackers and real viewers within 60 s | Withdrawals on followers that are cut off; expiry; key rotation |
 | Admin writes | Acknowledged registrations, withdrawals, undos and deletions are in every later read, and take effect at most once; levers and their undo | Replacements; lost histories and divergence, which `LostHistoryTest` and the system tests of `restore/` cover |
 | The 4 s deadline | Reported above | Not judged during faults |
-| The brief's three failures at scale; ALTO; the upgrade | | Not audited |
+| The three required failure scenarios at scale; ALTO; the upgrade | | Not audited |
 
 ## Finds
 

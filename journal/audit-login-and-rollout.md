@@ -29,7 +29,7 @@ No confirmed write was lost.
 | Withdrawals and their confirmations | `divergence/` |
 
 Not covered: rollouts between 0 and 100% and `--isp` with real viewers; ES256; `new_peer_ids_per_hour`; revocations across a key rotation or `node recover`; the race between a follower's first poll and a withdrawal, which has only its unit test;
-overload at three times the capacity; the brief's three failures at scale; the quality of the ranking.
+overload at three times the capacity; the three required failure scenarios at scale; the quality of the ranking.
 
 ## Runs before the freeze
 

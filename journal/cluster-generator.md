@@ -254,7 +254,7 @@ A link's stamp, a holdings change and an upload's slot are now stored in place (
 
 ### The collector's triggers
 At 2M, half of the cycles began with at least 34 GB free: for its five learning cycles, for spikes in a rate that it samples at 10 Hz, and for an old generation that
-was only filling with new viewers. The options in [lab-cluster.md](../docs/lab-cluster.md#large-runs) turn those off and promote at the second cycle. Cycles went from one
+was only filling with new viewers. The options in [CONTRIBUTING.md](../CONTRIBUTING.md#large-lab-runs) turn those off and promote at the second cycle. Cycles went from one
 in 11 to 23 s to one in 35 s, of about 10 s on 4 threads. The checker's threads were also cut to one for ten generator threads, because all of them ran at the same instant each second.
 Neither was measured apart.
 

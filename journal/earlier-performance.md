@@ -93,7 +93,7 @@ The targets: 99% of clients have a reply within 3 s, goodput stays at 90% of its
 |---|---|---|---|
 | `lab faults scenarios/fault-loaded.yaml --seed 100001`, in `sim`: trackers at 70% of their limits | 10,002 schedules, 252M listings | 0 | **3 were still paced** 60 to 90 s after the last fault, with a demand near the limit. A more lenient check than today's judged this run |
 | `lab faults scenarios/fault-base.yaml`, in `sim` | 3,000 schedules, 24M listings | 0 | 0 |
-| [Random faults on real processes](../docs/guarantees.md#random-faults-on-real-processes), on one machine | 8 runs of 8 minutes, 3.4M listings | 0 | 0 |
+| [Random faults on real processes](../CONTRIBUTING.md#random-faults-on-real-processes), on one machine | 8 runs of 8 minutes, 3.4M listings | 0 | 0 |
 
 ## Recovery without an operator
 

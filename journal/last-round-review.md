@@ -48,7 +48,7 @@ No fault test's limits, timing, workload or seed were eased.
 | Ids | State |
 |---|---|
 | X4, X5, X15, X17, X18, X19, X22, X23, X24 | Settled |
-| X1, X2, X3, X6, X7, X8, X9, X10, X11 | The documents agree, and still promise less than the brief |
+| X1, X2, X3, X6, X7, X8, X9, X10, X11 | The documents agree, and still promise less than the requirements |
 | X12 | `guarantees.md` has 60 s without a condition |
 | X13 | `guarantees.md` omits the map version from the uses of wall clocks |
 | X14, X21 | The changelog still says "survives a restore" and "in place of dropping or refusing" |

@@ -136,4 +136,4 @@ Caches:
 |---|---|
 | Retention | A shard counts each block's copies and each title's demand in every ISP. A block is worth its demand times 0.55 for each other copy. Peers store these values and evict the lowest, except the newest tenth of the cache |
 | Cached titles | A peer is dormant in up to 8 other shards: it reserves no slot there, and returns every 4 minutes. When a viewer has no near source for its next 24 s, the shard wakes a holder through the shard that gets its heartbeats. Copies of a split title move to the partition of the peer's location |
-| Copies, off by default | A playing peer asks a random shard for a range that is rare in its ISP, and fetches it from a peer there. This needs the [operator's budget](../docs/runbook.md#levers), the [device's](../docs/sdk.md), and a grant for the title |
+| Copies, off by default | A playing peer asks a random shard for a range that is rare in its ISP, and fetches it from a peer there. This needs the [operator's budget](../docs/runbook.md#policy-commands), the [device's](../docs/sdk.md), and a grant for the title |

@@ -84,7 +84,7 @@ exchanges over HTTPS as datagrams. It no longer does.
 | 0.8 | 6.43, 5.37, 6.34 | 10.7, 9.5, 11.3 | 0.223 to 0.224 | 18.7 to 18.8% | 0.58 to 0.62% | 11.8 to 12.2% |
 
 The mix is within 10%. **The trackers' CPU is not shown to be:** its median is 14% higher, and each arm varies by 20%. The generator was no cheaper.
-It took 20 cores for a million viewers, against 8 with the [options for large runs](../docs/lab-cluster.md#large-runs), so I suspect ZGC and its 20 threads. The server share
+It took 20 cores for a million viewers, against 8 with the [options for large runs](../CONTRIBUTING.md#large-lab-runs), so I suspect ZGC and its 20 threads. The server share
 is a point too low, for an unknown reason. `zone-faults` itself has not been compared on real trackers.
 
 ## Emulated transfers

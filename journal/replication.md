@@ -54,7 +54,7 @@ hop on each side. The module's transport is length-prefixed frames over Netty an
 
 The evaluation used a timeout of 300 ms with JRaft's timer as it is, and saw 0.5 s typically and 1.2 s at worst. Polling at a fifth of the timeout allows
 500 ms, which tolerates longer pauses, and still starts an election 500 to 800 ms after the last heartbeat. One split vote adds up to 700 ms, so 1.5 s holds unless there
-are two in a row. The figures are in [docs/replication.md](../docs/replication.md#measurements).
+are two in a row. The figures are in [CONTRIBUTING.md](../CONTRIBUTING.md#replication-benchmark).
 
 Elections without a fault did occur, only in the first 20 s of cold JVMs whose cores were oversubscribed by JIT compilation and other jobs: 8 in one run of 12 groups,
 and 2 in each of three runs with six JVMs on six shared cores. None was seen after warm-up. The cause was not traced further than CPU starvation.

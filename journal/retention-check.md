@@ -8,7 +8,7 @@ Reading found no wrong answer, loss of data or stall. One change gives up part o
 
 | Change | Verdict |
 |---|---|
-| No shedding of members (3719959) | **Weaker.** The brief asks for explicit refusals under overload, and the members' excess now gets no reply. The old test required refusals and a queue under 5,000 at 1.2 times the capacity; its replacement requires only goodput. The manual now states this as a miss |
+| No shedding of members (3719959) | **Weaker.** The requirements ask for explicit refusals under overload, and the members' excess now gets no reply. The old test required refusals and a queue under 5,000 at 1.2 times the capacity; its replacement requires only goodput. The manual now states this as a miss |
 | `AppliedPrefix` | Safe. It acknowledges only applied entries, which are committed, and JRaft still checks the term. A request without entries cannot advance the follower's commit index beyond its preceding index, here 0 |
 | `ReplicatorWatchdog` | Safe. It acts under the replicator's lock, only with nothing in flight, and a probe commits nothing |
 | `CompactedSegments` | Safe: JRaft begins no read below its first index. Segments are closed by the next append after 5 s, so a group that falls idle keeps its last compaction's open |

@@ -1,6 +1,6 @@
 """load-2: `lab run --random-faults` fails if no group had a quorum in the last 45 s.
 
-docs/guarantees.md: "In the last 45 s, every group must become ready again", or the run is void. Two
+CONTRIBUTING.md: "In the last 45 s, every group must become ready again", or the run is void. Two
 of the lab's three trackers get SIGSTOP from second 4 of a run of 52 s until 15 s after its end.
 With --control they are left alone.
 """

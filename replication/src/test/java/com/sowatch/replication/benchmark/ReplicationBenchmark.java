@@ -22,8 +22,8 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
 /**
- * Runs six node processes on loopback, with some shards and one idle group. docs/replication.md has
- * the command. Arguments:
+ * Runs six node processes on loopback, with some shards and one idle group. CONTRIBUTING.md has the
+ * command. Arguments:
  *
  * <ul>
  *   <li>{@code load SHARD_COUNT LOAD...}: CPU by thread, wake-ups and commit latency under each
