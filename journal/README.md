@@ -108,6 +108,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Distributing maps](map-distribution.md)
 - [Prefix-to-ASN tables, and ALTO clients](map-import.md)
 - [Packages of the core, and the lab as a separate archive](structure.md)
+- [Reading the manual as a newcomer](manual-review.md)
 
 ## Measurement
 
