@@ -1643,6 +1643,7 @@ components:
         total: {$ref: '#/components/schemas/SavingsRow'}
         rows: {type: array, items: {$ref: '#/components/schemas/SavingsRow'}}
         gaps: {type: array, items: {type: object, properties: {start: {type: string}, end: {type: string}, cause: {type: string}}}}
+        possible_duplicates: {type: [object, 'null'], description: Upper bounds of what the figures count twice., properties: {report_count: {type: integer}, byte_count: {type: integer}}}
         timeline: {type: array, items: {type: object, properties: {end: {type: string}, rows: {type: array, items: {$ref: '#/components/schemas/SavingsRow'}}}}}
     SavingsRow:
       type: object
@@ -1684,6 +1685,7 @@ components:
         startup_ms: {type: integer}
         stall_count: {type: integer}
         stall_ms: {type: integer}
+        is_moved: {type: boolean}
     HeldLease:
       type: object
       required: [lease_id, delivered_kibibytes]

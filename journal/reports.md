@@ -9,7 +9,7 @@ The options that lost were rejected by reasoning, and not built.
 | Question | Option | Result |
 |---|---|---|
 | Where bytes come from | The leases' counts | They lose the bytes above. Kept for the cross-ISP share, which needs the source's ISP |
-| | A self-contained report, repeated until acknowledged | Chosen. 38 bytes, and 2 for each group header |
+| | A self-contained report, repeated until acknowledged | Chosen. 39 bytes, and 2 for each group header |
 | Counting a repeated report once | A report number in each member's row | Widens the rows |
 | | The sequence of its first exchange, against the last accepted one | Chosen: no new state |
 | Increases | PromQL's `increase` | Extrapolates, and omits the first value of each series, which is all of a short test |
@@ -23,7 +23,7 @@ The options that lost were rejected by reasoning, and not built.
 ## What a report misses or repeats
 - A killed tracker's counts since the last scrape. The report names that gap.
 - The last interval of a viewer that vanishes.
-- A report whose acknowledgement was lost is [counted again](bugs/repeated-report.md) by another shard or a new leader. I had guessed that too rare for a test to meet: at 30% loss, one viewer's fallback repeated 1 piece in 90.
+- A report whose acknowledgement was lost is counted again by another shard or a new leader. The report [states a bound](bugs/repeated-report.md). I had guessed that too rare for a test to meet: at 30% loss, one viewer's fallback repeated 1 piece in 90.
 - A title's bytes from before it got a row are in `(other)`.
 
 A title that stays open while paused lowers the rebuffering share.

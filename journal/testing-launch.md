@@ -31,7 +31,7 @@ The small differences are each viewer's last partial KiB. Totals were equal by I
 | At a 5% rollout `explain` listed no peer, even for a viewer that was fetching from one. Its transient member has id 0, which is outside that cohort | At 100% it listed them | Fixed: `ShardPeerPolicyTest` |
 | `explain` with a peer id listed that viewer as its own source | | Fixed: `OriginTitleTest` |
 | An empty ranking said that no source has the piece and predicted `NO_SOURCE`, though it omits full sources, and a title may have an origin | | Fixed: `OriginTitleTest` |
-| A report is counted twice, which was known | Passes without the lost reply, or without the new leader | Open: [repeated-report](bugs/repeated-report.md) |
+| A report is counted twice, which was known | Passes without the lost reply, or without the new leader | Fixed: [repeated-report](bugs/repeated-report.md) |
 | `prometheus.yaml` logs errors for the certificate of servers that a cluster lacks. The diagnosis record's `server_bytes` include origins | | Now in docs/launch.md |
 
 I first blamed the empty ranking on full slots. It stayed empty with idle holders, which led to the cohort.

@@ -200,6 +200,7 @@
       <field id="128" name="startupMs" type="int32"/>
       <field id="129" name="stallCount" type="uint8"/>
       <field id="130" name="stallMs" type="int32"/>
+      <field id="131" name="isMoved" type="BooleanCode" sinceVersion="1"/>
     </group>
   </sbe:message>
 

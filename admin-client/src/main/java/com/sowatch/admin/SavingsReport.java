@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param by {@code isp}, {@code title} or {@code cohort}
  * @param rows the most bytes first
+ * @param possibleDuplicates null if no viewer's report can have been counted twice
  * @param timeline empty unless it was asked for
  */
 public record SavingsReport(
@@ -18,6 +19,7 @@ public record SavingsReport(
     Row total,
     List<Row> rows,
     List<Gap> gaps,
+    @Nullable PossibleDuplicates possibleDuplicates,
     List<Step> timeline) {
   /** A share or a mean is null if its denominator is 0. */
   public record Row(
@@ -36,6 +38,9 @@ public record SavingsReport(
 
   /** Figures are missing at some time from {@code start} to {@code end}. */
   public record Gap(Instant start, Instant end, String cause) {}
+
+  /** Viewers' reports that the figures include, and may include twice. Both are upper bounds. */
+  public record PossibleDuplicates(long reportCount, long byteCount) {}
 
   /** The report's first rows, for the part of the period since the previous step. */
   public record Step(Instant end, List<Row> rows) {}

@@ -28,7 +28,16 @@ public interface ShardObserver {
   /** A viewer reported its pieces, its failures and its bytes from direct admission. */
   default void onUsage(Usage usage) {}
 
-  /** The shard has a report for the first time. {@code viewerGroup} is one of {@code topology}. */
+  /**
+   * This leader has a report for the first time. {@code viewerGroup} is one of {@code topology}.
+   *
+   * @param isPossibleDuplicate whether another leader or shard may have had it. This is false in at
+   *     most one of the cluster's calls for a report
+   */
   default void onViewing(
-      Topology topology, int viewerGroup, boolean isInCohort, ViewingReport report) {}
+      Topology topology,
+      int viewerGroup,
+      boolean isInCohort,
+      ViewingReport report,
+      boolean isPossibleDuplicate) {}
 }

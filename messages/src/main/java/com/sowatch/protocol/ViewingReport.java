@@ -8,6 +8,7 @@ package com.sowatch.protocol;
  *     it. A shard that has accepted that exchange, or a later one, has counted the report
  * @param viewingMs how long the title was open
  * @param startupMs the sum for {@code startupCount} starts
+ * @param isMoved whether it was sent to another shard before, which may have counted it
  */
 public record ViewingReport(
     long firstSequence,
@@ -19,7 +20,8 @@ public record ViewingReport(
     int startupCount,
     int startupMs,
     int stallCount,
-    int stallMs) {
+    int stallMs,
+    @OptionalField(omitsDefault = true) boolean isMoved) {
   /** One that is being repeated, and a new one. */
   public static final int MAX_COUNT_PER_EXCHANGE = 2;
 
@@ -42,6 +44,15 @@ public record ViewingReport(
   }
 
   public ViewingReport withFirstSequence(long sequence) {
+    return withDelivery(sequence, isMoved);
+  }
+
+  /** Returns this report for its first exchange to another shard. */
+  public ViewingReport markMoved() {
+    return withDelivery(0, true);
+  }
+
+  private ViewingReport withDelivery(long sequence, boolean newIsMoved) {
     return new ViewingReport(
         sequence,
         titleId,
@@ -52,6 +63,7 @@ public record ViewingReport(
         startupCount,
         startupMs,
         stallCount,
-        stallMs);
+        stallMs,
+        newIsMoved);
   }
 }

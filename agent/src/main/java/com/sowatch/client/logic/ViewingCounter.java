@@ -96,7 +96,10 @@ final class ViewingCounter {
     }
   }
 
-  /** Returns the reports for the next exchange on {@code link}. */
+  /**
+   * Returns the reports for the next exchange on {@code link}. Its first exchange has none, since a
+   * leader takes any report of a viewer that it has not heard for a possible duplicate.
+   */
   List<ViewingReport> listReports(TrackerLink link, long nowMs) {
     countViewingTime(nowMs);
     if (pendingReports.size() < ViewingReport.MAX_COUNT_PER_EXCHANGE && hasCounts()) {
@@ -104,13 +107,14 @@ final class ViewingCounter {
     }
     for (int i = 0; i < sentCount; i++) {
       ViewingReport report = pendingReports.get(i);
-      if (link.getShardId() != shardId) {
-        pendingReports.set(i, report.withFirstSequence(0));
+      if (link.getShardId() != shardId || !link.hasStamp()) {
+        pendingReports.set(i, report.markMoved());
       } else if (report.firstSequence() == 0) {
         pendingReports.set(i, report.withFirstSequence(link.getLatestSequence()));
       }
     }
-    sentCount = Math.min(pendingReports.size(), ViewingReport.MAX_COUNT_PER_EXCHANGE);
+    sentCount =
+        link.hasStamp() ? Math.min(pendingReports.size(), ViewingReport.MAX_COUNT_PER_EXCHANGE) : 0;
     shardId = link.getShardId();
     return List.copyOf(pendingReports.subList(0, sentCount));
   }
@@ -151,7 +155,8 @@ final class ViewingCounter {
             Math.min(startupCount, ViewingReport.MAX_EVENT_COUNT),
             Numbers.clamp(startupMs, 0, ViewingReport.MAX_DURATION_MS),
             Math.min(stallCount, ViewingReport.MAX_EVENT_COUNT),
-            Numbers.clamp(stallMs, 0, ViewingReport.MAX_DURATION_MS));
+            Numbers.clamp(stallMs, 0, ViewingReport.MAX_DURATION_MS),
+            false);
     peerBytes -= report.peerKibibytes() * 1_024L;
     serverBytes -= report.serverKibibytes() * 1_024L;
     originBytes -= report.originKibibytes() * 1_024L;

@@ -135,8 +135,15 @@ final class TestCluster {
 
                 @Override
                 public void onViewing(
-                    Topology map, int viewerGroup, boolean isInCohort, ViewingReport report) {
+                    Topology map,
+                    int viewerGroup,
+                    boolean isInCohort,
+                    ViewingReport report,
+                    boolean isPossibleDuplicate) {
                   viewingReports.add(report);
+                  if (isPossibleDuplicate) {
+                    possibleDuplicates.add(report);
+                  }
                 }
               },
               random));
@@ -206,6 +213,7 @@ final class TestCluster {
   final List<TestOrigin> origins = new ArrayList<>();
   final PromiseChecker checker = new PromiseChecker();
   final List<ViewingReport> viewingReports = new ArrayList<>();
+  final List<ViewingReport> possibleDuplicates = new ArrayList<>();
   long nowMs;
   long deliveredBytes;
   double lossProbability;

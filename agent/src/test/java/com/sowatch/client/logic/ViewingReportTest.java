@@ -8,17 +8,16 @@ import static org.assertj.core.api.Assertions.within;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Track;
 import com.sowatch.protocol.ViewingReport;
-import com.sowatch.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewingReportTest {
-  /** It has one shard because of journal/bugs/repeated-report.md. */
-  private final TestCluster cluster = new TestCluster(1, 1);
-
-  private final TestServer server = cluster.addServer(30);
-  private final TestViewer viewer = cluster.addViewer(0);
+  private TestCluster cluster = new TestCluster(1, 1);
+  private TestServer server = cluster.addServer(30);
+  private TestViewer viewer = cluster.addViewer(0);
 
   @Test
   void shardsCountEachByteOnceThroughLossDuplicationAndAnOutage() {
@@ -52,6 +51,7 @@ class ViewingReportTest {
     loseAcknowledgement();
 
     assertEachByteIsCountedOnce();
+    assertThat(cluster.possibleDuplicates).isEmpty();
   }
 
   @Test
@@ -65,12 +65,58 @@ class ViewingReportTest {
   }
 
   @Test
-  @ExpectedFailure("repeated-report")
-  void newLeaderCountsAReportOnceIfItsAcknowledgementIsLost() {
+  void newLeaderMarksAReportWhoseAcknowledgementIsLost() {
     loseAcknowledgement();
     cluster.getShard(TITLE, 0).electLeader();
 
+    assertThat(assertDuplicatesAreBounded()).isPositive();
+    assertThat(cluster.possibleDuplicates).hasSizeBetween(1, ViewingReport.MAX_COUNT_PER_EXCHANGE);
+  }
+
+  @Test
+  void fallbackShardMarksAReportWhoseAcknowledgementIsLost() {
+    startCluster(3, 1);
+    registerAtEveryShard();
+    loseAcknowledgement();
+    cluster.getShard(TITLE, 0).isReachable = false;
+    cluster.runFor(300_000);
+
+    assertThat(assertDuplicatesAreBounded()).isPositive();
+    assertThat(cluster.possibleDuplicates).hasSizeBetween(1, ViewingReport.MAX_COUNT_PER_EXCHANGE);
+  }
+
+  @Test
+  void changeOfTitleAndShardMarksNoReport() {
+    startCluster(3, 1);
+    for (int titleId = 1; titleId <= 6; titleId++) {
+      viewer.play(createTitle(titleId, 4_000), 0);
+      cluster.runFor(25_000);
+    }
+
     assertEachByteIsCountedOnce();
+    assertThat(cluster.possibleDuplicates).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void duplicatesAreBoundedThroughLossElectionsAndOutages(int seed) {
+    startCluster(3, seed);
+    registerAtEveryShard();
+    cluster.lossProbability = 0.3;
+    cluster.duplicationProbability = 0.2;
+    viewer.play(TITLE, 0);
+    for (int i = 0; i < 30; i++) {
+      cluster.runFor(cluster.random.nextInt(30_000));
+      TestCluster.TestShard shard = cluster.getShard(TITLE, cluster.random.nextInt(2));
+      shard.isReachable = cluster.random.nextInt(3) > 0;
+      if (cluster.random.nextBoolean()) {
+        shard.electLeader();
+      }
+    }
+    cluster.lossProbability = 0;
+    cluster.shards.forEach(shard -> shard.isReachable = true);
+
+    assertDuplicatesAreBounded();
   }
 
   @Test
@@ -110,6 +156,21 @@ class ViewingReportTest {
     assertThat(sumReports(ViewingReport::stallMs)).isEqualTo(10_000 - Timing.PIECE_DEADLINE_MS);
   }
 
+  private void startCluster(int shardCount, long seed) {
+    cluster = new TestCluster(shardCount, seed);
+    server = cluster.addServer(30);
+    viewer = cluster.addViewer(2);
+  }
+
+  /** A viewer falls back only while other shards answer. */
+  private void registerAtEveryShard() {
+    for (int titleId = 2; titleId < 12; titleId++) {
+      viewer.inventory.addPieces(titleId, 0, 10);
+    }
+    viewer.poll();
+    cluster.runFor(120_000);
+  }
+
   /** Plays until the shard has counted some bytes, and drops its reply. */
   private void loseAcknowledgement() {
     viewer.play(TITLE, 0);
@@ -120,10 +181,19 @@ class ViewingReportTest {
   }
 
   private void assertEachByteIsCountedOnce() {
+    assertThat(assertDuplicatesAreBounded()).isZero();
+  }
+
+  /** Ends the playback, and returns the kibibytes that were counted more than once. */
+  private long assertDuplicatesAreBounded() {
     cluster.runFor(60_000);
     viewer.stop();
     cluster.runFor(30_000);
-    assertThat(sumReports(ViewingReport::serverKibibytes)).isEqualTo(countReceivedKibibytes(true));
+    long excess = sumReports(ViewingReport::serverKibibytes) - countReceivedKibibytes(true);
+    long maxExcess =
+        cluster.possibleDuplicates.stream().mapToLong(ViewingReport::serverKibibytes).sum();
+    assertThat(excess).isBetween(0L, maxExcess);
+    return excess;
   }
 
   private long sumReports(ToLongFunction<ViewingReport> value) {

@@ -71,6 +71,12 @@ public final class ReportCommand {
             "the data has a gap between %s and %s: %s"
                 .formatted(gap.start(), gap.end(), gap.cause()));
       }
+      SavingsReport.PossibleDuplicates duplicates = report.possibleDuplicates();
+      if (duplicates != null) {
+        output.printWarning(
+            "up to %s, in %d of the viewers' reports, may be counted twice: their leader or shard changed"
+                .formatted(formatBytes(duplicates.byteCount()), duplicates.reportCount()));
+      }
     }
   }
 

@@ -38,7 +38,7 @@ class SavingsReportTest {
   private CommandRunner runner;
 
   @Test
-  void reportCountsEveryByteAcrossARestartAndNamesItsGaps() throws Exception {
+  void reportCountsEveryByteAcrossARestartAndNamesItsGapsAndDuplicates() throws Exception {
     try (var prometheus = new LocalPrometheus();
         var cluster =
             LocalCluster.startOrResume(
@@ -60,6 +60,7 @@ class SavingsReportTest {
       long secondBytes = watchUntilReported(delivery, firstBytes);
 
       SavingsReport report = fetchReport("--by=cohort", "--period=30m");
+      assertThat(report.possibleDuplicates()).isNull();
       assertThat(report.rows())
           .extracting(
               SavingsReport.Row::name,
@@ -79,32 +80,53 @@ class SavingsReportTest {
           .atMost(TIMEOUT)
           .pollInterval(Duration.ofSeconds(1))
           .untilAsserted(() -> assertThat(fetchReport("--period=10s").gaps()).isEmpty());
+
+      try (Viewer viewer = startViewer(delivery)) {
+        readTitle(viewer);
+        waitForServerBytes(firstBytes + secondBytes + TITLE_BYTES);
+        cluster.getTracker(1).kill();
+        cluster.getTracker(1).start();
+        await()
+            .atMost(TIMEOUT)
+            .pollInterval(Duration.ofSeconds(1))
+            .untilAsserted(() ->
+                assertThat(runner.tryCommand("report", "savings").errors())
+                    .contains("may be counted twice"));
+      }
     }
   }
 
   /** Returns the bytes of a new viewer that has read the title. */
   private long watchUntilReported(LocalDelivery delivery, long earlierBytes) throws IOException {
-    try (Viewer viewer =
-        Viewer.createBuilder(
-                new HttpAccountClient(delivery.getAccountUri()),
-                Files.createTempDirectory(directory, "viewer"))
-            .setSharingMode(SharingMode.OFF)
-            .start()) {
-      OpenTitle title =
-          await()
-              .atMost(TIMEOUT)
-              .ignoreExceptions()
-              .until(() -> viewer.openTitle("a,film"), Objects::nonNull);
-      assertThat(Channels.newInputStream(title.openChannel()).readAllBytes()).hasSize(TITLE_BYTES);
-      return await()
-              .atMost(TIMEOUT)
-              .pollInterval(Duration.ofSeconds(1))
-              .ignoreExceptionsInstanceOf(AssertionError.class)
-              .until(
-                  () -> fetchReport("--period=1h").total().serverBytes(),
-                  total -> total >= earlierBytes + TITLE_BYTES)
-          - earlierBytes;
+    try (Viewer viewer = startViewer(delivery)) {
+      readTitle(viewer);
+      return waitForServerBytes(earlierBytes + TITLE_BYTES) - earlierBytes;
     }
+  }
+
+  private Viewer startViewer(LocalDelivery delivery) throws IOException {
+    return Viewer.createBuilder(
+            new HttpAccountClient(delivery.getAccountUri()),
+            Files.createTempDirectory(directory, "viewer"))
+        .setSharingMode(SharingMode.OFF)
+        .start();
+  }
+
+  private static void readTitle(Viewer viewer) throws IOException {
+    OpenTitle title =
+        await()
+            .atMost(TIMEOUT)
+            .ignoreExceptions()
+            .until(() -> viewer.openTitle("a,film"), Objects::nonNull);
+    assertThat(Channels.newInputStream(title.openChannel()).readAllBytes()).hasSize(TITLE_BYTES);
+  }
+
+  private long waitForServerBytes(long minBytes) {
+    return await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofSeconds(1))
+        .ignoreExceptionsInstanceOf(AssertionError.class)
+        .until(() -> fetchReport("--period=1h").total().serverBytes(), total -> total >= minBytes);
   }
 
   private SavingsReport fetchReport(String... options) {

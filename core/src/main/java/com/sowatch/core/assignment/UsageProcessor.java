@@ -101,8 +101,13 @@ public final class UsageProcessor {
     observer.onUsage(usage);
   }
 
-  /** Passes on the reports that no exchange up to {@code acceptedSequence} has had. */
-  public void processViewingReports(int viewer, Exchange exchange, long acceptedSequence) {
+  /**
+   * Passes on the reports that no exchange up to {@code acceptedSequence} has had. Only the leader
+   * that the viewer echoes, and that still has its session, takes one as certainly new.
+   */
+  public void processViewingReports(
+      int viewer, Exchange exchange, long acceptedSequence, long term) {
+    boolean isSessionNew = acceptedSequence == 0 || exchange.echo().term() != term;
     List<ViewingReport> reports = exchange.usage().viewingReports();
     for (int i = 0; i < reports.size(); i++) {
       long firstSequence = reports.get(i).firstSequence();
@@ -111,7 +116,8 @@ public final class UsageProcessor {
             locator.getTopology(),
             locator.locateMember(viewer),
             swarms.isInCohort(viewer),
-            reports.get(i));
+            reports.get(i),
+            isSessionNew || reports.get(i).isMoved());
       }
     }
   }

@@ -215,7 +215,7 @@ public final class Shard {
     Reply reply =
         processor.applyExchange(
             member, sender, exchange, stamp, echoMs, routing, findRoute(sender, exchange), paceMs);
-    services.usageProcessor.processViewingReports(member, exchange, acceptedSequence);
+    services.usageProcessor.processViewingReports(member, exchange, acceptedSequence, stamp.term());
     return reply;
   }
 

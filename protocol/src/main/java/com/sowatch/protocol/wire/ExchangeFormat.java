@@ -122,7 +122,8 @@ final class ExchangeFormat {
           .startupCount((short) report.startupCount())
           .startupMs(report.startupMs())
           .stallCount((short) report.stallCount())
-          .stallMs(report.stallMs());
+          .stallMs(report.stallMs())
+          .isMoved(Fields.encodeBoolean(report.isMoved()));
     }
   }
 
@@ -151,7 +152,9 @@ final class ExchangeFormat {
         entry.startupCount(),
         entry.startupMs(),
         entry.stallCount(),
-        entry.stallMs());
+        entry.stallMs(),
+        entry.actingBlockLength() > ExchangeDecoder.ViewingReportsDecoder.isMovedEncodingOffset()
+            && Fields.decodeBoolean(entry.isMoved()));
   }
 
   /** Ignores trailing bytes, which are padding or fields of a later version. */

@@ -67,7 +67,8 @@ final class MessageGenerator {
         pickInt(0, ViewingReport.MAX_EVENT_COUNT),
         pickInt(0, ViewingReport.MAX_DURATION_MS),
         pickInt(0, ViewingReport.MAX_EVENT_COUNT),
-        pickInt(0, ViewingReport.MAX_DURATION_MS));
+        pickInt(0, ViewingReport.MAX_DURATION_MS),
+        random.nextBoolean());
   }
 
   Exchange generateExchange() {

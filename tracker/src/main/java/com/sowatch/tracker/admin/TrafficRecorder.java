@@ -51,8 +51,12 @@ public final class TrafficRecorder {
 
       @Override
       public void onViewing(
-          Topology topology, int viewerGroup, boolean isInCohort, ViewingReport report) {
-        counters.addReport(topology, viewerGroup, isInCohort, report);
+          Topology topology,
+          int viewerGroup,
+          boolean isInCohort,
+          ViewingReport report,
+          boolean isPossibleDuplicate) {
+        counters.addReport(topology, viewerGroup, isInCohort, report, isPossibleDuplicate);
       }
     };
   }

@@ -15,7 +15,12 @@ enum Measure {
   STARTUP_COUNT,
   STARTUP_MS,
   STALL_COUNT,
-  STALL_MS;
+  STALL_MS,
+  /**
+   * The reports that another leader or shard may have counted too. The other measures have them.
+   */
+  POSSIBLE_DUPLICATE_COUNT,
+  POSSIBLE_DUPLICATE_BYTES;
 
   static final List<Measure> ALL = List.of(values());
   static final int COUNT = ALL.size();

@@ -74,6 +74,7 @@ final class SavingsQuery {
         total.createRow("(total)"),
         rows,
         findGaps(),
+        total.findPossibleDuplicates(),
         hasTimeline ? buildTimeline(rows, increases, namer) : List.of());
   }
 

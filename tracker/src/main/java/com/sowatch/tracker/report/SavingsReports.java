@@ -49,8 +49,9 @@ public final class SavingsReports {
             by.equals("title") ? this::findTitleName : UnaryOperator.identity(), hasTimeline);
   }
 
-  /** Returns the rows and then the total. Each has the period, and whether it has a gap. */
+  /** Returns the rows and then the total. Each has the period and the whole report's caveats. */
   public static byte[] formatCsv(SavingsReport report) {
+    SavingsReport.PossibleDuplicates duplicates = report.possibleDuplicates();
     return CSV.writer(CSV.schemaFor(CsvRow.class).withHeader())
         .writeValueAsBytes(
             Stream.concat(report.rows().stream(), Stream.of(report.total()))
@@ -59,12 +60,17 @@ public final class SavingsReports {
                         row,
                         report.start().toString(),
                         report.end().toString(),
-                        !report.gaps().isEmpty()))
+                        !report.gaps().isEmpty(),
+                        duplicates == null ? 0 : duplicates.byteCount()))
                 .toList());
   }
 
   private record CsvRow(
-      @JsonUnwrapped SavingsReport.Row row, String start, String end, boolean hasGap) {}
+      @JsonUnwrapped SavingsReport.Row row,
+      String start,
+      String end,
+      boolean hasGap,
+      long totalPossibleDuplicateBytes) {}
 
   private String findTitleName(String label) {
     return label.matches("[0-9]{1,7}")

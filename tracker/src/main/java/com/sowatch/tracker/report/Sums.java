@@ -33,6 +33,14 @@ final class Sums {
         divideValue(Measure.STALL_MS, getValue(Measure.VIEWING_MS)));
   }
 
+  SavingsReport.@Nullable PossibleDuplicates findPossibleDuplicates() {
+    long reportCount = (long) getValue(Measure.POSSIBLE_DUPLICATE_COUNT);
+    return reportCount == 0
+        ? null
+        : new SavingsReport.PossibleDuplicates(
+            reportCount, (long) getValue(Measure.POSSIBLE_DUPLICATE_BYTES));
+  }
+
   private double getValue(Measure measure) {
     return values[measure.getIndex()];
   }

@@ -20,10 +20,20 @@ public final class ViewingCounters {
   }
 
   public void addReport(
-      Topology topology, int viewerGroup, boolean isInCohort, ViewingReport report) {
+      Topology topology,
+      int viewerGroup,
+      boolean isInCohort,
+      ViewingReport report,
+      boolean isPossibleDuplicate) {
     int kibibytes = report.peerKibibytes() + report.serverKibibytes() + report.originKibibytes();
-    addToRow(findIspRow(topology, viewerGroup, isInCohort), report);
-    addToRow(rows.recordTitle(report.titleId(), kibibytes), report);
+    int ispRow = findIspRow(topology, viewerGroup, isInCohort);
+    int titleRow = rows.recordTitle(report.titleId(), kibibytes);
+    addToRow(ispRow, report);
+    addToRow(titleRow, report);
+    if (isPossibleDuplicate) {
+      addPossibleDuplicate(ispRow, kibibytes);
+      addPossibleDuplicate(titleRow, kibibytes);
+    }
   }
 
   /** Counts bytes that came under a lease. {@code titleId} is negative if it is unknown. */
@@ -62,6 +72,11 @@ public final class ViewingCounters {
   private void addToRow(int row, boolean isCrossIsp, long assignedBytes) {
     addCount(row, Measure.ASSIGNED_BYTES, assignedBytes);
     addCount(row, Measure.CROSS_ISP_BYTES, isCrossIsp ? assignedBytes : 0);
+  }
+
+  private void addPossibleDuplicate(int row, int kibibytes) {
+    addCount(row, Measure.POSSIBLE_DUPLICATE_COUNT, 1);
+    addCount(row, Measure.POSSIBLE_DUPLICATE_BYTES, 1_024L * kibibytes);
   }
 
   private void addCount(int row, Measure measure, long count) {

@@ -201,6 +201,13 @@ function buildReportQuery() {
   return query.toString();
 }
 
+function listReportWarnings({ gaps, possible_duplicates: duplicates }) {
+  return [
+    ...gaps.map((gap) => `The data has a gap between ${formatTime(gap.start)} and ${formatTime(gap.end)}: ${gap.cause}`),
+    ...(duplicates ? [`Up to ${formatBytes(duplicates.byte_count)}, in ${formatCount(duplicates.report_count)} of the viewers' reports, may be counted twice: their leader or shard changed`] : []),
+  ];
+}
+
 function renderReportWarnings(texts) {
   getElement("report-warnings").replaceChildren(...texts.map((text) => createElement("li", text)));
 }
@@ -213,8 +220,7 @@ async function refreshReport() {
   const { report, error } = await fetchResponse(`v1/reports/savings?${query}&timeline=true`, 100_000)
     .then(async (response) => ({ report: await response.json() }), (failure) => ({ error: failure }));
   if (query !== buildReportQuery()) return;
-  renderReportWarnings(error ? [`No report: ${error.message}`] : report.gaps.map((gap) =>
-    `The data has a gap between ${formatTime(gap.start)} and ${formatTime(gap.end)}: ${gap.cause}`));
+  renderReportWarnings(error ? [`No report: ${error.message}`] : listReportWarnings(report));
   getElement("report-plots").replaceChildren(
     ...(error ? [] : REPORT_COLUMNS.filter((column) => column[3]).map((column) => createPlot(report, column))));
   renderTable("report", ["", ...REPORT_COLUMNS.map(([heading]) => heading)],

@@ -39,7 +39,12 @@ class ViewingMetricsTest {
   private void addPeerKibibytes(int shardId, int titleId, int kibibytes) {
     metrics
         .getCounters(shardId)
-        .addReport(MAP, 0, true, new ViewingReport(0, titleId, kibibytes, 0, 0, 0, 0, 0, 0, 0));
+        .addReport(
+            MAP,
+            0,
+            true,
+            new ViewingReport(0, titleId, kibibytes, 0, 0, 0, 0, 0, 0, 0, false),
+            false);
   }
 
   private Map<String, Double> readPeerKibibytes() {
