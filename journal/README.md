@@ -159,10 +159,8 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Open
 
-- [slow-founding: `cluster init --from` says that nothing was changed after it has restored](bugs/slow-founding.md)
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
 - [restarted-snapshot: a slow follower's snapshot downloads never finish under overload](bugs/restarted-snapshot.md)
-- [blocked-port: a local cluster can listen on a port that browsers refuse](bugs/blocked-port.md)
 - [K12: a restart beside a dead voter stops the group](bugs/K12.md)
 - [K13: a death after a fencing stops the group](bugs/K13.md)
 - [K15: an overload outlasts the faults of some loaded schedules](bugs/K15.md)
@@ -240,6 +238,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [audit-1: a withdrawal that only stale trackers report does not stop cached playback](bugs/audit-1.md)
 - [batch-conflict: one conflict leaves a batch's later titles without files](bugs/batch-conflict.md)
 - [bitrate-peak: a fast first piece kept a viewer on one slot through a bitrate peak](bugs/bitrate-peak.md)
+- [blocked-port: a local cluster can listen on a port that browsers refuse](bugs/blocked-port.md)
 - [blocks-1: a server keeps serving another title's tree](bugs/blocks-1.md)
 - [blocks-2: late block hashes hide a corrupt peer](bugs/blocks-2.md)
 - [cache-1: a second viewing evicted each piece as soon as it was played](bugs/cache-1.md)
@@ -378,6 +377,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [ids-7: a deletion leaves a renumbered title's original file](bugs/ids-7.md)
 - [ids-8: an MPD in `dash/` beside a lone media playlist was not published](bugs/ids-8.md)
 - [impossible-titles: an impossible title name or id looks like a tracker outage](bugs/impossible-titles.md)
+- [incomplete-backup: `backup` succeeds without a manifest that no tracker has](bugs/incomplete-backup.md)
 - [K1: a removal and an emptied disk lose an acknowledged map](bugs/K1.md)
 - [K2: a forgotten vote can give one term two leaders](bugs/K2.md)
 - [K3: a forced recovery replaces a newer copy, and a sole survivor's old disk leads](bugs/K3.md)
@@ -603,6 +603,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [slot-count: the status page shows more slots than the servers have](bugs/slot-count.md)
 - [slow-copies: a copy or a manifest on a slow path never completes](bugs/slow-copies.md)
 - [slow-elections: no election succeeds on slow disks](bugs/slow-elections.md)
+- [slow-founding: `cluster init --from` says that nothing was changed after it has restored](bugs/slow-founding.md)
 - [splits-1: a change in DNS stops a healthy cluster](bugs/splits-1.md)
 - [splits-2: a patch could not copy a cost from a renamed PID](bugs/splits-2.md)
 - [splits-3: an upgrade changes a stored version's costs under the same tag](bugs/splits-3.md)

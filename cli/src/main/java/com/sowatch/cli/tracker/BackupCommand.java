@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
@@ -119,12 +120,24 @@ public final class BackupCommand implements Callable<Integer> {
       IdleWatchdog.guardInput(body, IdleWatchdog.DEFAULT_TIMEOUT)
           .transferTo(Channels.newOutputStream(channel));
       channel.force(true);
-      Path file = naming.apply(BackupArchive.readFoundingId(partialFile));
+      BackupArchive.Summary summary = BackupArchive.readSummary(partialFile);
+      Path file = naming.apply(summary.foundingId());
       checkAbsent(file);
       FileMoves.moveDurably(partialFile, file);
+      checkManifests(file, summary.incompleteTitleNames());
       return file;
     } finally {
       Files.deleteIfExists(partialFile);
+    }
+  }
+
+  /** Precedes the deletion of old backups, which may have the only copies of those manifests. */
+  private static void checkManifests(Path file, List<String> incompleteNames) throws IOException {
+    if (!incompleteNames.isEmpty()) {
+      throw new IOException(
+          ("wrote %s, but no tracker has the manifest of %d titles on origins, such as \"%s\"."
+                  + " Publish them again or delete them; until then, no old backup is deleted")
+              .formatted(file, incompleteNames.size(), incompleteNames.getFirst()));
     }
   }
 

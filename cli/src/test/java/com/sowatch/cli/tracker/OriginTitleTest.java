@@ -123,6 +123,24 @@ class OriginTitleTest {
   }
 
   @Test
+  void backupFailsWhileEveryCopyOfAManifestIsDamaged() throws Exception {
+    publishFilm("");
+    try (Stream<Path> paths = Files.walk(directory.resolve("data/metadata"))) {
+      for (Path path : paths.filter(each -> each.toString().endsWith(".manifest.gz")).toList()) {
+        Files.writeString(path, "damaged");
+      }
+    }
+
+    var result = single.runner.tryCommand("backup", directory.resolve("incomplete.zip"));
+
+    assertThat(result.status()).isOne();
+    assertThat(result.errors()).contains("no tracker has the manifest", "\"film\"");
+    assertThat(directory.resolve("incomplete.zip")).exists();
+    publishFilm("");
+    single.runner.runCommand("backup", directory.resolve("complete.zip"));
+  }
+
+  @Test
   void signedFilesPlayOnWithoutSowatch() throws Exception {
     Path credentials = Files.writeString(directory.resolve("s3"), "id:hidden\n");
     requiredQuery = "X-Amz-Signature=";

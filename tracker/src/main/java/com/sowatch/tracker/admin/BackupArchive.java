@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -38,6 +39,9 @@ public final class BackupArchive {
           "control-table\\.gz|maps/\\d{1,18}(\\.snapshot|\\.delta|-[0-9a-f]{1,16}\\.staged)"
               + "|metadata/[0-9a-f]{64}\\.manifest\\.gz");
 
+  /** {@code incompleteTitleNames} are the titles with origins whose manifests the archive lacks. */
+  public record Summary(String foundingId, List<String> incompleteTitleNames) {}
+
   private BackupArchive() {}
 
   /** Takes only the files of a backup, so that a key file beside them stays where it is. */
@@ -54,10 +58,14 @@ public final class BackupArchive {
     }
   }
 
-  /** Returns the id of the founding that {@code archive} is of, and throws if it is incomplete. */
-  public static String readFoundingId(Path archive) throws IOException {
+  /** Throws {@link IOException} if {@code archive} is truncated. */
+  public static Summary readSummary(Path archive) throws IOException {
     try (FileSystem entries = FileSystems.newFileSystem(archive)) {
-      return new ControlBackup(entries.getPath(ControlBackup.FILE_NAME)).getFoundingId();
+      var table = new ControlBackup(entries.getPath(ControlBackup.FILE_NAME));
+      return new Summary(
+          table.getFoundingId(),
+          table.listOriginTitleNames(digest ->
+              !Files.exists(entries.getPath(formatEntryName(MetadataFile.forManifest(digest))))));
     } catch (ProviderNotFoundException e) {
       throw new IOException("the response is not a complete ZIP archive", e);
     }
@@ -84,7 +92,7 @@ public final class BackupArchive {
       MetadataFile file = MetadataFile.forManifest(digest);
       byte[] manifest = metadata.loadManifest(file);
       if (manifest != null) {
-        archive.putNextEntry(new ZipEntry(MetadataStore.DIRECTORY_NAME + "/" + file.getName()));
+        archive.putNextEntry(new ZipEntry(formatEntryName(file)));
         archive.write(manifest);
       }
     }
@@ -104,6 +112,10 @@ public final class BackupArchive {
             content, directory.resolve(entry.getName()), StandardCopyOption.REPLACE_EXISTING);
       }
     }
+  }
+
+  private static String formatEntryName(MetadataFile file) {
+    return MetadataStore.DIRECTORY_NAME + "/" + file.getName();
   }
 
   private static ZipOutputStream openArchive(OutputStream output) {

@@ -384,9 +384,13 @@ public final class Catalogue {
 
   /** Returns by id the manifest digests of the titles that have origins, from the local copy. */
   public Map<Integer, String> listOriginDigests() {
+    return parseOriginDigests(store::getValues);
+  }
 
+  /** {@code readValues} returns a control table's values under a prefix. */
+  static Map<Integer, String> parseOriginDigests(Function<String, Map<String, String>> readValues) {
     Map<Integer, String> digests = new HashMap<>();
-    for (String key : store.getValues(ORIGINS_PREFIX).keySet()) {
+    for (String key : readValues.apply(ORIGINS_PREFIX).keySet()) {
       int slash = key.lastIndexOf('/');
       digests.put(
           Integer.parseInt(key, ORIGINS_PREFIX.length(), slash, 10), key.substring(slash + 1));

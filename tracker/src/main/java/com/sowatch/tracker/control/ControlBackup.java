@@ -6,8 +6,10 @@ import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A control table from a backup, or from a tracker's data directory. */
@@ -44,6 +46,16 @@ public final class ControlBackup {
 
   public String getFoundingId() {
     return Objects.toString(TermOpening.findFoundingId(table), "");
+  }
+
+  /** Returns the names of the titles with origins whose manifest digest {@code filter} accepts. */
+  public List<String> listOriginTitleNames(Predicate<String> filter) {
+    return Catalogue.parseOriginDigests(table::getValues).entrySet().stream()
+        .filter(entry -> filter.test(entry.getValue()))
+        .map(entry -> table.getEntry(CatalogueEdit.NAME_PREFIX + entry.getKey()).value())
+        .filter(Objects::nonNull)
+        .sorted()
+        .toList();
   }
 
   int countTitles() {
