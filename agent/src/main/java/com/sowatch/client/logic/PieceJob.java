@@ -198,10 +198,13 @@ final class PieceJob {
   }
 
   /** Returns the bytes that the job fetches before it has {@code laterOffset}, or else ends. */
-  int countBytesBefore(int laterOffset) {
+  int countBytesBefore(int laterOffset, MemoryCache memory) {
     int targetOffset =
         startOffset <= laterOffset && laterOffset < endOffset ? laterOffset : endOffset;
-    return Math.max(0, targetOffset - offset - (attempt == null ? 0 : attempt.getProgressBytes()));
+    int reachedOffset = offset + (attempt == null ? 0 : attempt.getProgressBytes());
+    // A hedge's blocks are verified and read too, so a reader can be far ahead of the attempt.
+    int hedgeOffset = hedge == null ? 0 : memory.findMissingBlock(piece, reachedOffset);
+    return Math.max(0, targetOffset - Math.max(reachedOffset, hedgeOffset));
   }
 
   boolean needsSource() {

@@ -132,7 +132,7 @@ final class ReaderQueue extends JobQueue {
     int offset = stream.getOffset();
     if (!job.isIdle()
         && memory.canVerifyBlocks(stream.piece)
-        && link.estimateTimeMs(job.countBytesBefore(offset))
+        && link.estimateTimeMs(job.countBytesBefore(offset, memory))
             > (job.isAwaited() ? MAX_SHARED_WAIT_MS : MAX_QUEUE_MS)) {
       interruptJob(job, nowMs);
     }

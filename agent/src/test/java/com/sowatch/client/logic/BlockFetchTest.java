@@ -132,6 +132,30 @@ class BlockFetchTest extends ClusterFixture {
   }
 
   @Test
+  void readerAheadOfASlowTransferKeepsTheComparisonThatSuppliesIt() {
+    server.uploadBytesPerMs = 125;
+    cluster.addServer(4).uploadBytesPerMs = 125;
+    TestServer fastServer = cluster.addServer(4);
+    fastServer.uploadBytesPerMs = 4_000;
+    cluster.shards.forEach(shard -> shard.isReachable = false);
+    viewer.restart();
+    openTracks(viewer);
+
+    for (int step = 0; step < 2_000 && !viewer.containsPiece(TITLE.id(), 0); step++) {
+      viewer.agent.awaitBytes(viewer.blocks.findMissingBlock(0, 0), 2_000_000, cluster.nowMs);
+      viewer.poll();
+      cluster.runFor(10);
+    }
+
+    assertThat(viewer.startedTransfers)
+        .filteredOn(transfer ->
+            transfer.getPiece() == 0
+                && transfer.getSource().getSourceId() == fastServer.getPeerId())
+        .singleElement()
+        .isIn(viewer.acceptedTransfers);
+  }
+
+  @Test
   void segmentAfterASeekPrecedesOneThatFillsTheBuffer() {
     viewer.downlinkBytesPerMs = 150;
     playTracks(viewer, LOW, 0, 3);
