@@ -312,14 +312,15 @@ def main() -> None:
         config = cluster.directory / "nginx.conf"
         config.write_text(NGINX_CONFIG % (NGINX_ADDRESS, media))
         with run_process(["nginx", "-e", "stderr", "-p", cluster.directory, "-c", config]):
-            published_titles = set()
-            for cell in (Cell(**each) for each in job["cells"]):
-                if cell.title not in published_titles:
-                    published_titles.add(cell.title)
-                    publish_title(cluster, cell.title, media, job["uses_origin"])
-                    # A server in production has compiled its code.
-                    with open_viewer(cluster, cell.title, PEER_ADDRESS) as url:
-                        read_files(url, sorted((media / cell.title).iterdir())[:200])
+            cells = [Cell(**each) for each in job["cells"]]
+            for title in sorted({cell.title for cell in cells}):
+                publish_title(cluster, title, media, job["uses_origin"])
+                # A server in production has compiled its code.
+                with open_viewer(cluster, title, PEER_ADDRESS) as url:
+                    read_files(url, sorted((media / title).iterdir())[:200])
+            print("ready", flush=True)
+            sys.stdin.read()
+            for cell in cells:
                 run_cell(cluster, cell, media)
 
 
