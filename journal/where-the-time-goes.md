@@ -13,6 +13,12 @@ The smallest cluster for the first three is the six trackers and 16 generators o
 After the first runs: does the [send throttle](send-throttle.md) end the collapse on real machines? Generators were lost to steal, so there are now 24 of 8 vCPUs.
 The last question was whether the fixes meet the gate, and what 100,000 and 500,000 viewers need through a power loss.
 
+Before release 0.4.0, on the cluster of run 3:
+
+5. Was run 7 so much worse than run 3 because of its machines or of its code? If the release is as bad on machines without steal, 69c42da3a runs on the same ones.
+6. What is still refused or expired in `zone-faults`, and do the fixes for that meet the gate?
+7. Do `peak` and `homes-peak` meet the gate at 2M? Their generator lags on one machine.
+
 ## Method
 Trackers, Raft, `fsync`, UDP and the delay are real; viewers and servers are [modelled](../docs/lab-cluster.md#cluster-mode), 94% of them as protocol viewers. The trackers are six VMs of 8 vCPUs in three zones, with 12 shards, heaps of 6 GB and an MTU of 1,500.
 The round trip is 30 ms to the generators and 2 ms between trackers. **List latency includes that round trip.** A power loss cuts the machine off, kills the process and drops its unsynced writes.
