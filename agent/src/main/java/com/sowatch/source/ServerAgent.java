@@ -27,6 +27,11 @@ public final class ServerAgent implements TrackerClient.Delegate {
   /** A new title may reach every server at once; they spread their reports over this time. */
   static final int ADDITION_SPREAD_MS = 500;
 
+  /** A starting server registers with this many shards at once, and with the others in turn. */
+  static final int MAX_IMMEDIATE_SHARD_COUNT = 12;
+
+  static final int MIN_REGISTRATION_SPACING_MS = 200;
+
   private final TrackerClient client;
   private final RandomGenerator random;
   private final BitSet confirmedShardIds = new BitSet();
@@ -59,6 +64,24 @@ public final class ServerAgent implements TrackerClient.Delegate {
     client.actAsServer();
     for (int shardId = 0; shardId < directory.getShardCount(); shardId++) {
       client.openLink(directory.getRoute(shardId), nowMs);
+    }
+    spreadRegistrations(nowMs);
+  }
+
+  /**
+   * Servers and shards both grow with the viewers, so the registrations of a fleet's start grow
+   * with the square. See journal/large-clusters.md.
+   */
+  private void spreadRegistrations(long nowMs) {
+    List<TrackerLink> links = client.getLinks();
+    if (links.size() <= MAX_IMMEDIATE_SHARD_COUNT) {
+      return;
+    }
+    // The spacing differs between servers, because each reports to all shards after its last one.
+    int spacingMs = random.nextInt(MIN_REGISTRATION_SPACING_MS, 2 * MIN_REGISTRATION_SPACING_MS);
+    int firstIndex = random.nextInt(links.size());
+    for (int turn = 1; turn <= links.size() - MAX_IMMEDIATE_SHARD_COUNT; turn++) {
+      links.get((firstIndex + turn) % links.size()).schedule.pause(turn * spacingMs, nowMs);
     }
   }
 

@@ -1,6 +1,8 @@
 package com.sowatch.source;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Acknowledgement;
@@ -16,6 +18,7 @@ import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,15 +33,7 @@ class ServerAgentTest {
   private final List<Exchange> unanswered = new ArrayList<>();
   private final Map<Integer, Offer> latestOffers = new HashMap<>();
   private final Map<Integer, RangeSet> storedHoldings = new HashMap<>();
-  private final ServerAgent agent =
-      new ServerAgent(
-          7,
-          8_000,
-          SLOT_COUNT,
-          new TrackerDirectory(1, List.of(REPLICAS, REPLICAS)),
-          (_, exchange) -> unanswered.add(exchange),
-          new Random(1),
-          0);
+  private ServerAgent agent = createAgent(2, 1);
   private int shardCount = 2;
   private long routingVersion = 2;
   private int firstShardWeight = 2;
@@ -58,6 +53,45 @@ class ServerAgentTest {
     assertThat(agent.isRegistered()).isTrue();
     assertThat(latestOffers).containsOnlyKeys(0, 1, 2);
     assertThat(latestOffers.values().stream().mapToInt(Offer::budget).sum()).isEqualTo(SLOT_COUNT);
+  }
+
+  @Test
+  void registersWithManyShardsInTurn() {
+    shardCount = 60;
+    agent = createAgent(shardCount, 1);
+    agent.setTitles(BitSet.valueOf(new long[] {1}), nowMs);
+
+    answerExchanges(1);
+    assertThat(latestOffers).hasSize(ServerAgent.MAX_IMMEDIATE_SHARD_COUNT);
+    answerExchanges(40);
+    assertThat(latestOffers).hasSizeBetween(22, 32);
+    assertThat(agent.isRegistered()).isFalse();
+    answerExchanges(180);
+    assertThat(agent.isRegistered()).isTrue();
+    assertThat(latestOffers.values().stream().mapToInt(Offer::budget).sum()).isEqualTo(SLOT_COUNT);
+  }
+
+  @Test
+  void serversThatStartTogetherBeginWithDifferentShards() {
+    for (int seed = 0; seed < 600; seed++) {
+      createAgent(60, seed).poll(0);
+    }
+
+    assertThat(unanswered.stream().collect(groupingBy(Exchange::shardId, counting())).values())
+        .hasSize(60)
+        .allMatch(count -> count < 200);
+  }
+
+  @Test
+  void stopsBeforeItHasRegisteredWithEveryShard() {
+    shardCount = 60;
+    agent = createAgent(shardCount, 1);
+    answerExchanges(1);
+
+    agent.stop(nowMs);
+    answerExchanges(30);
+
+    assertThat(agent.isStopped()).isTrue();
   }
 
   @Test
@@ -146,6 +180,17 @@ class ServerAgentTest {
   }
 
   /** Each round takes 100 ms. Only the second shard's holdings are recorded. */
+  private ServerAgent createAgent(int directoryShardCount, int seed) {
+    return new ServerAgent(
+        7,
+        8_000,
+        SLOT_COUNT,
+        new TrackerDirectory(1, Collections.nCopies(directoryShardCount, REPLICAS)),
+        (_, exchange) -> unanswered.add(exchange),
+        new Random(seed),
+        0);
+  }
+
   private void answerExchanges(int roundCount) {
     for (int round = 0; round < roundCount; round++, nowMs += 100) {
       agent.poll(nowMs);
