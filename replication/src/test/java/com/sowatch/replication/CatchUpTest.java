@@ -1,6 +1,9 @@
 package com.sowatch.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.sowatch.replication.raft.RaftReplicas;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +25,30 @@ class CatchUpTest extends ClusterFixture {
     cluster.commitEntries(100);
 
     cluster.waitForConvergence(1, 2, 3);
+  }
+
+  /** The leader's heartbeats arrive in bursts, further apart than the election timeout. */
+  @Test
+  void slowFollowerCompletesSnapshotDownloadAcrossElectionTimeouts() throws Exception {
+    cluster.useFrequentSnapshots();
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2, 3);
+    cluster.moveLeadership(1);
+    cluster.blockTraffic(1, 3);
+    cluster.blockTraffic(2, 3);
+    cluster.commitUntilCompacted(1, 2);
+    cluster.commitUntilCompacted(1, 2);
+    Duration roundTrip = TestCluster.ELECTION_TIMEOUT.multipliedBy(4);
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      cluster.delayRequests(nodeId, 3, roundTrip);
+      cluster.delayRequests(3, nodeId, roundTrip);
+    }
+
+    cluster.unblockTraffic();
+
+    cluster.waitForConvergence(3);
+    assertThat(cluster.getNode(3).state().getRestoreCount()).isPositive();
   }
 
   @ParameterizedTest

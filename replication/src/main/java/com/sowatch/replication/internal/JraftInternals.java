@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.SnapshotExecutor;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
@@ -71,6 +72,8 @@ public final class JraftInternals {
       findField(ThreadId.class, "lock", ReentrantLock.class);
   private static final VarHandle DOWNLOAD_FUTURE =
       findField(LocalSnapshotCopier.class, "future", Future.class);
+  private static final VarHandle SNAPSHOT_EXECUTOR =
+      findField(NodeImpl.class, "snapshotExecutor", SnapshotExecutor.class);
   private static final VarHandle VOTE_TIMER =
       findField(NodeImpl.class, "voteTimer", RepeatedTimer.class);
   private static final VarHandle TIMER_TIMEOUT =
@@ -207,6 +210,13 @@ public final class JraftInternals {
     var localCopier = (LocalSnapshotCopier) copier;
     DOWNLOAD_FUTURE.setVolatile(
         localCopier, replacer.apply((Future<?>) DOWNLOAD_FUTURE.getVolatile(localCopier)));
+  }
+
+  /** Replaces the executor through which {@code node} saves and downloads snapshots. */
+  public static void replaceSnapshotExecutor(
+      NodeImpl node, UnaryOperator<SnapshotExecutor> replacer) {
+    SNAPSHOT_EXECUTOR.setVolatile(
+        node, replacer.apply((SnapshotExecutor) SNAPSHOT_EXECUTOR.getVolatile(node)));
   }
 
   static VarHandle findField(Class<?> owner, String name, Class<?> type) {

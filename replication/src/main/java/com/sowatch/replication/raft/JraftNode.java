@@ -88,6 +88,7 @@ final class JraftNode {
     host.logWriter().addLog(JraftInternals.detachLogQueue(node), storage, failureHandler);
     ProposalDispatcher.start(host, node, failureHandler);
     JraftInternals.stopReadScanner(node);
+    JraftInternals.replaceSnapshotExecutor(node, TermBoundSnapshotExecutor::new);
     return true;
   }
 
