@@ -24,7 +24,7 @@ which resolves each by name and type when the first host starts. The [group comm
 
 | Class | Members |
 |---|---|
-| `NodeImpl` | `fsmCaller`, `logManager`, `getConf`, `increaseTermTo`, `lastLeaderTimestamp`, `handleElectionTimeout`, `replicatorGroup`, `conf` |
+| `NodeImpl` | `fsmCaller`, `logManager`, `getConf`, `increaseTermTo`, `lastLeaderTimestamp`, `handleElectionTimeout`, `replicatorGroup`, `conf`, `snapshotExecutor` |
 | `ThreadId` | `lock` |
 | `Replicator` | `state`, `inflights`, `blockTimer`, `setState`, `sendProbeRequest` |
 | `LocalSnapshotCopier` | `future` |
