@@ -28,7 +28,7 @@ It then rewrote those passages, and checked the unclear facts in the code and th
 
 ## Length
 
-Plain sentences added about 500 words to the 30,093. Cutting rules from the protocol would have paid for them, but a client needs every one.
+Plain sentences added about 550 words to the 30,093. Cutting rules from the protocol would have paid for them, but a client needs every one.
 Instead, about 800 words that need a checkout of the source moved to [CONTRIBUTING.md](../CONTRIBUTING.md): the modules, the replication tests and benchmark, random faults, and the JVM options of large lab runs.
 So docs/ is shorter, but the documentation as a whole is not.
 
