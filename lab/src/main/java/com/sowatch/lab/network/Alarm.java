@@ -25,10 +25,6 @@ abstract class Alarm implements TimerWheel.Task {
     alarmMs = NEVER;
   }
 
-  final long getAlarmMs() {
-    return alarmMs;
-  }
-
   final boolean isSetTo(long timeMs) {
     return timeMs == alarmMs;
   }
