@@ -1,4 +1,5 @@
 import { execFileSync } from "node:child_process";
+import { fileURLToPath } from "node:url";
 import { startProgram } from "../test/support/cluster.js";
 
 /** Every service listens on this namespace's loopback, which the homes reach by routing. */
@@ -11,6 +12,12 @@ const ROUTING_SCRIPT = `
   done`;
 
 const ISP_ROUTER = "198.18.0.1";
+
+// In each home and direction. A round trip takes 24 ms within an ISP, 60 ms between ISPs, and 30 ms
+// to the origin and every service.
+const SAME_ISP_DELAY_MS = 6;
+const OTHER_DELAY_MS = 15;
+const DELAY_LINE = fileURLToPath(new URL("delay_line.py", import.meta.url));
 
 export const formatPrefix = (ispIndex) => `198.19.${ispIndex}.0/24`;
 
@@ -74,8 +81,11 @@ export async function createHome(index, { ispIndex, hasDependentMapping, uplink,
     ip link set home${index} gso_max_segs 4 up
     ip route add ${address} dev home${index}
     ${formatShaping(`home${index}`, downlink)}`);
+  const delays = [formatPrefix(ispIndex), `${SAME_ISP_DELAY_MS}`, `${OTHER_DELAY_MS}`];
+  const parameters = ["-t", `${router}`, "-n", "python3", DELAY_LINE, ...delays];
+  await startProgram("nsenter", parameters, /ready/, { stdio: "pipe" });
   runScript(
-    `ip link add lan type veth peer name eth0 netns ${host}
+    `ip link set eth0 netns ${host}
     ip address add 192.168.1.1/24 dev lan
     ip address add ${address}/32 dev wan
     ip link set lan up

@@ -43,5 +43,8 @@ window.readRecord = () => ({
   ...record,
   stallMs: record.stallMs + performance.now() - (waitingSinceMs ?? performance.now()),
   playedSeconds: video.currentTime,
+  requests: performance
+    .getEntriesByType("resource")
+    .map((each) => [Math.round(each.startTime), Math.round(each.responseEnd), each.name]),
   statistics: window.sowatch?.getStatistics(),
 });
