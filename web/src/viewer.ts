@@ -55,6 +55,9 @@ export class Viewer {
     addEventListener("pagehide", this.interruptSession);
     addEventListener("pageshow", this.startSession);
     this.startSession();
+    if (settings.url !== undefined) {
+      preconnect(settings.url);
+    }
   }
 
   /** Resolves to undefined if the player is to load `url` by itself. */
@@ -227,6 +230,12 @@ export class Viewer {
       this.recorder.emitEvent("state", { state, error });
     }
   }
+}
+
+/** Playlists come from the manifest, so the first segment would wait for the handshakes. */
+function preconnect(url: string): void {
+  const attributes = { rel: "preconnect", href: new URL(url).origin, crossOrigin: "anonymous" };
+  document.head.appendChild(Object.assign(document.createElement("link"), attributes)).remove();
 }
 
 function findMissingFeature(profile: Profile, webSettings: WebSettings): string | undefined {

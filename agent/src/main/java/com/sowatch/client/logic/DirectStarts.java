@@ -30,7 +30,8 @@ final class DirectStarts {
           && piece >= stream.piece
           && piece - stream.getFirstPiece() < MAX_PIECE_COUNT
           && memory.findMissingBlock(piece, offset) < endOffset) {
-        job.setNeed(offset, endOffset, job.isOnDemand());
+        // The next piece needs no slot, or its request would cost a round trip after this one's.
+        job.setNeed(offset, endOffset, job.isOnDemand() || piece == stream.piece + 1);
         job.markAsStartPiece();
       }
     }

@@ -40,6 +40,21 @@ class BlockFetchTest extends ClusterFixture {
   }
 
   @Test
+  void webPlayersFirstSegmentFetchesItsPartsOfTwoPiecesAtOnce() {
+    viewer.agent.awaitSegmentBytes(0, TITLE.pieceBytes() + 3L * BLOCK_BYTES, false, cluster.nowMs);
+    viewer.poll();
+    cluster.runFor(50);
+    viewer.agent.recordRead(8L * BLOCK_BYTES, cluster.nowMs);
+    viewer.poll();
+
+    assertThat(viewer.containsPiece(TITLE.id(), 0)).isFalse();
+    assertThat(viewer.startedTransfers)
+        .allMatch(Transfer::isDirect)
+        .extracting(Transfer::getLength)
+        .containsExactly(TITLE.pieceBytes(), 3 * BLOCK_BYTES);
+  }
+
+  @Test
   void probedRenditionsFetchOnlyTheirSegmentsAlsoFromAPeer() {
     cluster.addSeeder(TITLE, 2);
 
