@@ -95,6 +95,7 @@ public final class MonitoringRoutes implements AutoCloseable {
     totals.put("peer_bytes", recorder.peerBytes.sum());
     totals.put("server_bytes", recorder.serverBytes.sum());
     totals.put("direct_bytes", recorder.directBytes.sum());
+    totals.put("origin_bytes", recorder.originBytes.sum());
     totals.put("cross_isp_bytes", recorder.crossIspBytes.sum());
     totals.put("pieces", recorder.pieceCount.sum());
     totals.put("late_pieces", recorder.latePieceCount.sum());

@@ -16,6 +16,10 @@ public final class TrafficRecorder {
   final LongAdder peerBytes = new LongAdder();
   final LongAdder serverBytes = new LongAdder();
   final LongAdder directBytes = new LongAdder();
+
+  /** A part of {@link #directBytes}. */
+  final LongAdder originBytes = new LongAdder();
+
   final LongAdder crossIspBytes = new LongAdder();
   final LongAdder pieceCount = new LongAdder();
   final LongAdder latePieceCount = new LongAdder();
@@ -57,6 +61,9 @@ public final class TrafficRecorder {
           ViewingReport report,
           boolean isPossibleDuplicate) {
         counters.addReport(topology, viewerGroup, isInCohort, report, isPossibleDuplicate);
+        if (report.originKibibytes() > 0) {
+          originBytes.add(1_024L * report.originKibibytes());
+        }
       }
     };
   }

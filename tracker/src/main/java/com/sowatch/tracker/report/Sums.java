@@ -24,7 +24,7 @@ final class Sums {
         (long) getValue(Measure.SERVER_BYTES),
         (long) getValue(Measure.ORIGIN_BYTES),
         divideValue(Measure.PEER_BYTES, sumBytes()),
-        divideValue(Measure.CROSS_ISP_BYTES, getValue(Measure.ASSIGNED_BYTES)),
+        computeCrossIspShare(),
         getValue(Measure.VIEWING_MS) / 1e3,
         (long) getValue(Measure.STARTUP_COUNT),
         divideValue(Measure.STARTUP_MS, 1e3 * getValue(Measure.STARTUP_COUNT)),
@@ -39,6 +39,15 @@ final class Sums {
         ? null
         : new SavingsReport.PossibleDuplicates(
             reportCount, (long) getValue(Measure.POSSIBLE_DUPLICATE_BYTES));
+  }
+
+  /** An origin counts as outside every ISP. The ISP of a server without a lease is unknown. */
+  private @Nullable Double computeCrossIspShare() {
+    double originBytes = getValue(Measure.ORIGIN_BYTES);
+    double locatedBytes = getValue(Measure.ASSIGNED_BYTES) + originBytes;
+    return locatedBytes > 0
+        ? (getValue(Measure.CROSS_ISP_BYTES) + originBytes) / locatedBytes
+        : null;
   }
 
   private double getValue(Measure measure) {

@@ -34,13 +34,14 @@ function renderTable(id, headings, rows) {
 function renderFigures(status, rates) {
   const getRate = (name) => rates[name] ?? 0;
   const serverBytes = getRate("server_bytes") + getRate("direct_bytes");
+  const originBytes = getRate("origin_bytes");
   const allBytes = serverBytes + getRate("peer_bytes");
   const refusalRate = sumValues(FAILURE_REASONS.map((reason) => getRate(`refused_${reason}`)));
   const figures = {
     Viewers: formatCount(sumValues(status.groups.map((group) => group.viewer_count))),
     Delivered: formatByteRate(allBytes),
     "Server share": formatShare(serverBytes, allBytes),
-    "Cross-ISP share": formatShare(getRate("cross_isp_bytes"), allBytes - getRate("direct_bytes")),
+    "Cross-ISP share": formatShare(getRate("cross_isp_bytes") + originBytes, allBytes - getRate("direct_bytes") + originBytes),
     "Late pieces": formatShare(getRate("late_pieces"), getRate("pieces"), 3),
     "Lists per second": formatCount(getRate("lists")),
     Refused: formatShare(refusalRate, getRate("exchanges"), 2),
