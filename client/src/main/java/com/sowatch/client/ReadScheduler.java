@@ -209,6 +209,11 @@ final class ReadScheduler implements MemoryCache {
   }
 
   @Override
+  public boolean isLocatingFile() {
+    return blocks.getMetadata().isFetchingIndex();
+  }
+
+  @Override
   public List<Integer> listPartialPieces() {
     return blocks.listPieces(partial -> partial.countVerifiedBlocks() > 0 && !partial.isComplete());
   }

@@ -188,6 +188,11 @@ final class TitleMetadata implements TitleFiles.Index, OriginDownloader.TitleSta
     return getManifestIndex().findEntry(path);
   }
 
+  /** Returns whether a page of the file index, or a file's head, is being fetched. */
+  boolean isFetchingIndex() {
+    return parts.values().stream().anyMatch(part -> !part.isDone());
+  }
+
   /** Ends all fetches, and fails the calls that wait for them. */
   void close() {
     isClosed = true;
@@ -223,9 +228,9 @@ final class TitleMetadata implements TitleFiles.Index, OriginDownloader.TitleSta
       }
       return;
     }
-    // A start overlaps requests for hashes and for one or two tracks, so it needs them anyway.
+    // A start overlaps requests for the hashes and the bytes of one or two tracks.
     provider.eventLoop.execute(
-        () -> provider.openSpareConnections(known.tracks().size() > 1 ? 2 : 1));
+        () -> provider.openSpareConnections(known.tracks().size() > 1 ? 3 : 1));
     if (known.layout().getManifestLength() <= MAX_EAGER_MANIFEST_BYTES) {
       requestManifest();
     } else {

@@ -140,6 +140,11 @@ final class LinkEstimator {
     return (long) (byteCount / slotBytesPerMs);
   }
 
+  /** Returns what a slot carries in the link's round trip. */
+  int estimateRoundTripBytes() {
+    return (int) (slotBytesPerMs * getTrackerRoundTripMs());
+  }
+
   int getTransferCount() {
     return transferCount;
   }

@@ -27,6 +27,11 @@ public interface MemoryCache {
     return Integer.MAX_VALUE;
   }
 
+  /** Returns whether a reader waits for the index entry of its file, and so is about to read. */
+  default boolean isLocatingFile() {
+    return false;
+  }
+
   /** Returns the pieces of which some blocks are verified, but not all. */
   default List<Integer> listPartialPieces() {
     return List.of();

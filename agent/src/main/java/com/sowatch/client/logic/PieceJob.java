@@ -49,7 +49,8 @@ final class PieceJob {
   private boolean hasPriority;
 
   private boolean isOnDemand;
-  private boolean isAfterJump;
+  private boolean isProbe;
+  private ReadOrder order = ReadOrder.NORMAL;
 
   // What its queue needs of the piece. The range below is the first part of that which is missing.
   private int neededOffset;
@@ -140,13 +141,21 @@ final class PieceJob {
     return isOnDemand;
   }
 
-  /** Its read does not continue an earlier one, so playback probably stands still for it. */
-  void markAsAfterJump() {
-    isAfterJump = true;
+  void setProbe(boolean isNowProbe) {
+    isProbe = isNowProbe;
   }
 
-  boolean isAfterJump() {
-    return isAfterJump;
+  /** It fetches the next short range of a read that {@linkplain ReadStream#isProbed may stop}. */
+  boolean isProbe() {
+    return isProbe;
+  }
+
+  void setOrder(ReadOrder newOrder) {
+    order = newOrder;
+  }
+
+  ReadOrder getOrder() {
+    return order;
   }
 
   /** Takes effect with the next {@link #selectRange}. The end may be past that of the piece. */

@@ -1,5 +1,6 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Track;
 
 /** Reads that advance through one track. They may come from many short-lived channels. */
@@ -24,8 +25,17 @@ final class ReadStream {
 
   long readBytes;
 
-  /** Where the latest read that had to wait will stop; 0 once its reader has closed. */
+  /** Where the latest read that had to wait did so first. */
+  long readStartPosition;
+
+  /** Where that read will stop; 0 once its reader has closed. */
   long readEndPosition;
+
+  /**
+   * That read has overlapped with those of more tracks than a player plays. ffmpeg opens a segment
+   * of every rendition, and leaves most of them unread.
+   */
+  boolean isProbed;
 
   /** Where the first read stops, if that is a start; else 0. See {@link DirectStarts}. */
   long firstReadEndPosition;
@@ -69,6 +79,20 @@ final class ReadStream {
     piece = newPiece;
     lastReadMs = nowMs;
     isSuspended = false;
+  }
+
+  /** Less than a block is not counted, such as a subtitle's segment. */
+  boolean hasOpenRead() {
+    return readEndPosition - position > Title.BLOCK_BYTES;
+  }
+
+  /**
+   * Returns the length of a probed read's next request: half of what it has read, or what a round
+   * trip carries. Like a TCP window, it stops the bytes for a reader that has stopped.
+   */
+  long computeProbeBytes(LinkEstimator link) {
+    int minBytes = Math.max(Title.BLOCK_BYTES, link.estimateRoundTripBytes());
+    return Math.max(minBytes, (position - readStartPosition) / 2);
   }
 
   int getFirstPiece() {

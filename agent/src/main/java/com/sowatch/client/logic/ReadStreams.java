@@ -16,11 +16,16 @@ final class ReadStreams {
   /** A stream ends when others are read this long after it: more than any usual segment lasts. */
   private static final int MAX_IDLE_MS = 12_000;
 
+  /** Video and audio. */
+  private static final int MAX_PLAYED_TRACK_COUNT = 2;
+
   private final List<Track> tracks;
   private final int pieceBytes;
 
   /** The least recently read first. */
   private final List<ReadStream> streams = new ArrayList<>();
+
+  private long probeEndMs = Long.MIN_VALUE;
 
   ReadStreams(List<Track> tracks, int pieceBytes) {
     this.tracks = tracks;
@@ -54,16 +59,62 @@ final class ReadStreams {
   /** A channel may close after its player has sought, so this revives no stream. */
   void recordClose(long position, long nowMs) {
     ReadStream stream = findStream(position);
-    if (stream != null && position < stream.readEndPosition) {
-      stream.readEndPosition = 0;
-    }
     if (stream != null && !stream.isSuspended && position > stream.position) {
       stream.recordRead(position, nowMs);
+    }
+    if (stream != null && position < stream.readEndPosition) {
+      endRead(stream, position);
     }
   }
 
   void suspendStreamsAt(int piece) {
-    streams.forEach(stream -> stream.isSuspended |= stream.piece == piece);
+    for (ReadStream stream : streams) {
+      if (stream.piece == piece) {
+        stream.isSuspended = true;
+        endRead(stream, stream.position);
+      }
+    }
+  }
+
+  /** The reader at the position of {@code stream} waits, and will read to {@code endPosition}. */
+  void recordWaitingRead(ReadStream stream, long endPosition, boolean isJump, long nowMs) {
+    if (endPosition != stream.readEndPosition) {
+      stream.readStartPosition = stream.position;
+      stream.readEndPosition = endPosition;
+      // A player that has just probed the tracks does so again after a seek.
+      stream.isProbed = isJump && nowMs < probeEndMs;
+    }
+    markProbedStreams(nowMs);
+  }
+
+  private void markProbedStreams(long nowMs) {
+    List<ReadStream> recentStreams =
+        streams.stream()
+            .filter(
+                stream -> !stream.readsWholeSegments && nowMs - stream.lastReadMs <= MAX_IDLE_MS)
+            .toList();
+    List<ReadStream> openStreams = recentStreams.stream().filter(ReadStream::hasOpenRead).toList();
+    if (countTracks(openStreams) > MAX_PLAYED_TRACK_COUNT) {
+      openStreams.forEach(stream -> stream.isProbed = true);
+      // A switch of rendition explains only one more track.
+      if (countTracks(recentStreams) > MAX_PLAYED_TRACK_COUNT + 1) {
+        probeEndMs = nowMs + MAX_IDLE_MS;
+      }
+    }
+  }
+
+  private static long countTracks(List<ReadStream> someStreams) {
+    return someStreams.stream().map(stream -> stream.track).distinct().count();
+  }
+
+  /**
+   * A player's next requests can overtake the abort of this one, which then looked like a probe.
+   */
+  private void endRead(ReadStream stream, long position) {
+    if (position < stream.readEndPosition - 1) {
+      streams.forEach(other -> other.isProbed = false);
+    }
+    stream.readEndPosition = 0;
   }
 
   /** The readers of {@code piece} stood still while they waited for it. */

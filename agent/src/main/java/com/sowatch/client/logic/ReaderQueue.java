@@ -123,11 +123,12 @@ final class ReaderQueue extends JobQueue {
             || Math.abs(position - previous.position) > ReadStream.MAX_UNREPORTED_BYTES;
     ReadStream stream = recordRead(position, nowMs);
     boolean isOnDemand = readAhead.isOnDemand(stream);
-    stream.readEndPosition = endPosition;
+    streams.recordWaitingRead(stream, endPosition, isJump, nowMs);
     if (!isOnDemand) {
       stream.recordWait(nowMs);
     }
     PieceJob job = findJob(stream.piece);
+    boolean isNewJob = job == null;
     job = job == null ? addJob(stream.piece, nowMs, nowMs) : job;
     int offset = stream.getOffset();
     if (!job.isIdle()
@@ -137,14 +138,16 @@ final class ReaderQueue extends JobQueue {
       interruptJob(job, nowMs);
     }
     if (job.isIdle()) {
-      long readBytes = Math.min(endPosition - position, title.pieceBytes());
+      job.setProbe(isOnDemand && stream.isProbed);
+      long maxBytes = job.isProbe() ? stream.computeProbeBytes(link) : Long.MAX_VALUE;
+      long readBytes = Math.min(Math.min(endPosition - position, title.pieceBytes()), maxBytes);
       job.setNeed(
           offset,
           offset + (isOnDemand || !stream.isSequential ? readBytes : title.pieceBytes()),
           isOnDemand);
     }
-    if (isJump) {
-      job.markAsAfterJump();
+    if (isJump || isNewJob) {
+      job.setOrder(isJump ? ReadOrder.AFTER_JUMP : ReadOrder.classifyContinuation(jobs, memory));
     }
     if (previous == null && job.isIdle() && nextStartMs <= nowMs + START_BURST_MS) {
       job.markAsStartPiece();
@@ -254,7 +257,8 @@ final class ReaderQueue extends JobQueue {
   boolean admitJob(PieceJob job, long nowMs) {
     if (job.isOnDemand()) {
       // The player has chosen to overlap its requests, as it would to a web server.
-      return link.getTransferCount() < Limits.MAX_LIST_SIZE && nowMs >= findAdmissionMs(job);
+      return link.getTransferCount() < Limits.MAX_LIST_SIZE
+          && nowMs >= ReadOrder.findAdmissionMs(job, jobs, link);
     }
     if (job.isAwaited()) {
       for (int i = jobs.size() - 1; i >= 0 && link.getTransferCount() >= slotCount; i--) {
@@ -411,7 +415,7 @@ final class ReaderQueue extends JobQueue {
     long nextMs = Long.MAX_VALUE;
     for (PieceJob job : jobs) {
       if (job.isOnDemand()) {
-        long admissionMs = findAdmissionMs(job);
+        long admissionMs = ReadOrder.findAdmissionMs(job, jobs, link);
         nextMs = Math.min(nextMs, admissionMs > nowMs ? admissionMs : Long.MAX_VALUE);
         continue;
       }
@@ -433,20 +437,6 @@ final class ReaderQueue extends JobQueue {
             && active.stream().noneMatch(readAhead::isOnDemand);
     steadyIntervalMs = isSteady ? Math.max(1, (int) Math.round(intervalMs)) : 0;
     return nextMs;
-  }
-
-  /**
-   * On a slow link, a segment that only fills the buffer lets one that playback needs go first. It
-   * ends no later for that, since the link is full either way.
-   */
-  private long findAdmissionMs(PieceJob job) {
-    boolean shouldYield =
-        link.isSlow()
-            && job.isAwaited()
-            && job.getAttemptCount() == 0
-            && !job.isAfterJump()
-            && jobs.stream().anyMatch(other -> other.isAwaited() && other.isAfterJump());
-    return shouldYield ? job.getAwaitedMs() + MAX_SHARED_WAIT_MS : Long.MIN_VALUE;
   }
 
   /** A job whose blocks cannot be verified any longer starts again, for the whole piece. */
@@ -471,6 +461,7 @@ final class ReaderQueue extends JobQueue {
     if (byteCount <= 0
         || byteCount > 2L * title.pieceBytes()
         || link.isSlow()
+        || stream.isProbed
         || arePrefetchesNeeded
         || isHeld(piece)) {
       return;

@@ -184,6 +184,75 @@ class BlockFetchTest extends ClusterFixture {
   }
 
   @Test
+  void segmentAfterASeekGoesFirstAlthoughItsIndexPageComesLater() {
+    viewer.downlinkBytesPerMs = 150;
+    playTracks(viewer, LOW, 0, 3);
+
+    viewer.blocks.isLocatingFile = true;
+    var video = new SegmentReader(viewer, TITLE, LOW, 3, 1);
+    cluster.runFor(80);
+    viewer.blocks.isLocatingFile = false;
+    var audio = new SegmentReader(viewer, TITLE, AUDIO, 20, 1);
+    cluster.runUntil(video::isFinished);
+
+    assertThat(audio.startDelayMs).isLessThan(700);
+  }
+
+  @Test
+  void segmentThatHasYieldedAfterASeekPrecedesLaterOnes() {
+    viewer.downlinkBytesPerMs = 150;
+    playTracks(viewer, LOW, 0, 3);
+
+    new SegmentReader(viewer, TITLE, LOW, 40, 2);
+    cluster.runFor(1_000);
+    var audio = new SegmentReader(viewer, TITLE, AUDIO, 3, 1);
+    cluster.runUntil(audio::isFinished);
+
+    // It waits for the first video segment's last 0.5 s, and does not share with the second.
+    assertThat(audio.startDelayMs).isLessThan(1_150);
+  }
+
+  @Test
+  void probeOfAThirdTrackFetchesLittleMoreThanItReads() {
+    new SegmentReader(viewer, TITLE, AUDIO, 0, 1);
+    new SegmentReader(viewer, TITLE, LOW, 0, 1);
+
+    viewer.agent.awaitBytes(0, 3_000_000, cluster.nowMs);
+    viewer.poll();
+    cluster.runFor(5_000);
+
+    assertThat(viewer.countReceivedBytes(0)).isPositive().isLessThan(100_000);
+    assertThat(viewer.countReceivedBytes(1)).isZero();
+  }
+
+  @Test
+  void seekAfterAProbeOfFourTracksIsAProbeToo() {
+    List<Track> tracks = List.of(new Track(0, 300, 4_100), new Track(300, 600, 8_000), LOW, AUDIO);
+    viewer.followReaders(TITLE, tracks);
+    List<SegmentReader> readers =
+        tracks.stream().map(track -> new SegmentReader(viewer, TITLE, track, 0, 1)).toList();
+    cluster.runUntil(() -> readers.stream().allMatch(SegmentReader::isFinished));
+
+    viewer.agent.awaitBytes(100_000_000, 102_000_000, cluster.nowMs);
+    viewer.poll();
+    cluster.runFor(5_000);
+
+    assertThat(viewer.countReceivedBytes(50)).isPositive().isLessThan(100_000);
+  }
+
+  @Test
+  void requestThatOvertakesAnAbortIsNoProbeAfterwards() {
+    viewer.agent.awaitBytes(1_200_000_000, 1_200_200_000, cluster.nowMs);
+    new SegmentReader(viewer, TITLE, AUDIO, 0, 1);
+    var video = new SegmentReader(viewer, TITLE, HIGH, 0, 1);
+
+    viewer.agent.abandonPiece(LOW.firstPiece(), cluster.nowMs);
+    cluster.runUntil(video::isFinished);
+
+    assertThat(viewer.startedTransfers).filteredOn(each -> each.getPiece() == 0).hasSize(2);
+  }
+
+  @Test
   void segmentInTwoPiecesIsFetchedInParallel() {
     new SegmentReader(viewer, TITLE, HIGH, 1, 1);
 

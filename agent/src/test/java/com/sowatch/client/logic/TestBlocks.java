@@ -12,6 +12,7 @@ import java.util.TreeMap;
 final class TestBlocks implements MemoryCache {
   private final Map<Integer, BitSet> blocksByPiece = new TreeMap<>();
   boolean hasHashes;
+  boolean isLocatingFile;
 
   /** Adds the complete blocks among the first {@code receivedBytes} of {@code transfer}. */
   void addBlocks(Transfer transfer, int receivedBytes) {
@@ -53,6 +54,11 @@ final class TestBlocks implements MemoryCache {
   public int findVerifiedBlock(int piece, int offset) {
     int block = getBlocks(piece).nextSetBit(offset / BLOCK_BYTES);
     return block < 0 ? Integer.MAX_VALUE : block * BLOCK_BYTES;
+  }
+
+  @Override
+  public boolean isLocatingFile() {
+    return isLocatingFile;
   }
 
   @Override

@@ -450,7 +450,8 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
         return;
       }
       sender = new FileSender(channel, file, piece.offset() + range.offset(), range.length());
-      var unused = channel.write(buildRangeResponse(range));
+      // In one TLS record with the body, the headers would make each block wait for two records.
+      var unused = channel.writeAndFlush(buildRangeResponse(range));
       finishResponse(sender.sendBody());
     }
 

@@ -155,6 +155,15 @@ class PieceServerTest {
   }
 
   @Test
+  void blocksAreAlignedWithTlsRecords() throws IOException {
+    // One read of an SSLSocket returns at most one record.
+    InputStream input = startUnreadUpload(createPass()).getInputStream();
+    byte[] buffer = new byte[PIECE_BYTES];
+
+    assertThat(new String(buffer, 0, input.read(buffer), UTF_8)).endsWith("\r\n\r\n");
+  }
+
+  @Test
   void servesNothingInClearText() throws IOException {
     Socket socket = openSocket(new Socket());
     String request = "GET /v1/titles/7/pieces/0 HTTP/1.1\r\nAuthorization: " + createPass();
