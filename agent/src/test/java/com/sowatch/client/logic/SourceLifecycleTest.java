@@ -170,12 +170,19 @@ class SourceLifecycleTest extends ClusterFixture {
 
     seeder.agent.setSlotCount(1, cluster.nowMs);
     seeder.poll();
-    cluster.runFor(35_000); // The excess viewer first plays its buffer of 16 s.
+    cluster.runFor(15_000);
+    viewer.acceptedTransfers.clear();
+    other.acceptedTransfers.clear();
+    cluster.runFor(20_000); // The excess viewer first plays its buffer of 16 s.
 
     assertThat(List.of(viewer, other))
         .allMatch(node -> node.latePieceCount == 0)
-        .extracting(node -> node.acceptedTransfers.getLast().getSource().getSourceId())
-        .containsExactlyInAnyOrder(seeder.getPeerId(), server.getPeerId());
+        .extracting(node ->
+            node.acceptedTransfers.stream()
+                .map(transfer -> transfer.getSource().getSourceId())
+                .distinct()
+                .toList())
+        .containsExactlyInAnyOrder(List.of(seeder.getPeerId()), List.of(server.getPeerId()));
   }
 
   @Test

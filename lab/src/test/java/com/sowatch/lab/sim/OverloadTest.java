@@ -154,9 +154,10 @@ class OverloadTest {
         .isGreaterThan(adaptive.getTotal(Metric.ANSWER_NEEDS) * 95 / 100);
   }
 
-  @Test
-  void membersAtElevenTimesTheCpuDisplaceNoServer() throws IOException {
-    Measurements run = runScenario("cpu_limit: 0.09", "");
+  @ParameterizedTest
+  @EnumSource
+  void membersAtElevenTimesTheCpuDisplaceNoServer(ViewerKind kind) throws IOException {
+    Measurements run = runScenario("cpu_limit: 0.09", "", kind.pollingShare, 100);
 
     assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
   }
@@ -211,11 +212,15 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"cpu_limit", "packet_limit"})
-  void joinsAtThreeTimesCapacityAreDelayedAndDisplaceNoMember(String limit) throws IOException {
+  @CsvSource({"cpu_limit, 0", "packet_limit, 0", "cpu_limit, 1", "packet_limit, 1"})
+  void joinsAtThreeTimesCapacityAreDelayedAndDisplaceNoMember(String limit, int pollingShare)
+      throws IOException {
     Measurements run =
         runScenario(
-            limit + ": 1.43", "{at: 10s, event: join_storm, duration: 90s, offered_load: 4.3}");
+            limit + ": 1.43",
+            "{at: 10s, event: join_storm, duration: 90s, offered_load: 4.3}",
+            pollingShare,
+            100);
 
     assertThat(countLateReplies(run, 10))
         .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS, 10, 100) / 100);
@@ -247,11 +252,15 @@ class OverloadTest {
     assertThat(sumSeries(run, Metric.REFUSED_LIST_REQUESTS, 30, 100)).isZero();
   }
 
-  @Test
-  void lossyNetworkIsPacedOnlyBriefly() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void lossyNetworkIsPacedOnlyBriefly(ViewerKind kind) throws IOException {
     Measurements run =
         runScenario(
-            "", "{at: 0s, event: degrade_datagrams, duration: 100s, datagrams: {loss: 0.15}}");
+            "",
+            "{at: 0s, event: degrade_datagrams, duration: 100s, datagrams: {loss: 0.15}}",
+            kind.pollingShare,
+            100);
 
     assertThat(sumSeries(run, Metric.PACED_REPLIES, 50, 100)).isZero();
   }
