@@ -2,7 +2,9 @@
 
 An operator revokes a subject every few seconds, and undoes every third revocation. Probes record
 the answers that each subject gets from two servers, two account services and the shard. The variant
-`losses` restores a backup and rolls all disks back. With --control, there are no faults.
+`losses` restores a backup and rolls all disks back, `rotation` restores a backup from before a key
+rotation, and `recovery` replaces a tracker and then recovers from one that was cut off.
+With --control, there are no faults.
 """
 
 import collections
@@ -17,7 +19,9 @@ import threading
 import time
 from pathlib import Path
 
+from harness.cluster import KEY_FILE
 from harness.script import IS_CONTROL, VARIANT, run_test
+from harness.tracker import OPERATOR_CREDENTIAL_FILE
 from harness.waiting import log_message, poll_until, read_clock, require_condition
 from topology import TITLE, User, start_cluster
 
@@ -34,14 +38,14 @@ class Operator(threading.Thread):
 
     def __init__(self, cluster, subjects):
         super().__init__(daemon=True)
-        self.trackers, self.subjects = list(cluster.trackers.values()), subjects
+        self.cluster, self.subjects = cluster, subjects
         self.attempted, self.confirmed, self.stored = {}, {}, {}
         self.undo_attempted, self.undone = {}, {}
         self.is_done = threading.Event()
 
     def send_write(self, method, subject):
         while True:
-            tracker = random.choice(self.trackers)
+            tracker = random.choice(list(self.cluster.trackers.values()))
             path = f"/v1/revocations/subjects/{subject}"
             status, result = tracker.call_api(method, path, timeout_s=3)
             if status == 200:
@@ -139,6 +143,64 @@ def inject_losses(cluster, losses):
     losses.append((copy_s, read_clock()))
 
 
+def inject_rotation(cluster, losses, users):
+    def run_key_command(*arguments):
+        cluster.run_sowatch(*arguments, "--key-file", KEY_FILE)
+
+    time.sleep(15)
+    copy_s = read_clock()
+    cluster.run_sowatch("backup", "backup.zip")
+    time.sleep(20)
+    for step in (["add"], ["activate", 2], ["remove", 1]):
+        run_key_command("keys", *step)
+        for tracker in cluster.trackers.values():
+            tracker.install_file(KEY_FILE)
+        time.sleep(6)
+        run_key_command("keys", "access", "--output", "access.keys")
+        for server in cluster.servers.values():
+            server.install_file("access.keys")
+        run_key_command("keys", "account", "--output", "account.keys")
+        for account in cluster.account_services:
+            account.install_file("account.keys")
+        time.sleep(6)
+        if step[0] == "activate":
+            run_key_command("token", "operator", "--output", OPERATOR_CREDENTIAL_FILE)
+            for server_id, server in cluster.servers.items():
+                credential_file = server.config["credential_file"]
+                run_key_command("token", "server", "--id", server_id, "--output", credential_file)
+                server.install_file(credential_file)
+            for user in users:
+                user.reissue_credential()
+            time.sleep(6)
+    cluster.destroy_trackers()
+    restart_services([cluster.servers[1], cluster.account])
+    cluster.found_cluster("backup.zip")
+    losses.append((copy_s, read_clock()))
+
+
+def inject_recovery(cluster, losses):
+    time.sleep(10)
+    cluster.add_tracker(4, (1, 2, 3)).start_process()
+    cluster.wait_until_stable()
+    cluster.run_sowatch("node", "remove", 1)
+    cluster.wait_until_stable((2, 3, 4))
+    cluster.trackers.pop(1).destroy_node()
+    copy_s = read_clock()
+    partition = cluster.partition_trackers(cluster.trackers[2])
+    time.sleep(40)
+    for node_id in (3, 4):
+        cluster.trackers.pop(node_id).destroy_node()
+    partition.reconnect_trackers()
+    restart_services([cluster.servers[1], cluster.account])
+    time.sleep(10)
+    cluster.run_sowatch("node", "recover", 3, 4, "--accept-data-loss")
+    cluster.wait_until_ready()
+    losses.append((copy_s, read_clock()))
+    for node_id in (5, 6):
+        cluster.add_tracker(node_id, [2]).start_process()
+    cluster.wait_until_stable()
+
+
 def find_violation(answer, operator, losses, refused_pairs):
     subject = answer.subject
     confirmed_s = operator.confirmed.get(subject, math.inf)
@@ -183,6 +245,10 @@ def check_revocations():
         time.sleep(BINDING_SECONDS)
     elif VARIANT == "losses":
         inject_losses(cluster, losses)
+    elif VARIANT == "rotation":
+        inject_rotation(cluster, losses, users)
+    elif VARIANT == "recovery":
+        inject_recovery(cluster, losses)
     else:
         inject_faults(cluster)
     operator.is_done.set()
@@ -212,4 +278,4 @@ def check_revocations():
     )
 
 
-run_test(check_revocations, seconds=300, cores=2, variants=("losses",))
+run_test(check_revocations, seconds=300, cores=2, variants=("losses", "rotation", "recovery"))

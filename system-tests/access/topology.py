@@ -1,12 +1,16 @@
 """This area's cluster, which has a login, and a user who talks to each of its processes."""
 
-from harness.cluster import Cluster
+from pathlib import Path
+
+from harness.cluster import KEY_FILE, Cluster
 from harness.http_client import send_json_request
 from harness.identity_provider import IdentityProvider
 from harness.peers import create_descriptor_client
 from harness.server import fetch_title_resource
 from harness.waiting import wait_until
 from protocol.client import get_refusal_reason
+from protocol.credentials import Credential
+from protocol.grants import format_access_pass, issue_access_pass, read_active_key
 
 TITLE = "film"
 PROBE_TIMEOUT_S = 3
@@ -43,6 +47,16 @@ class User:
         self.client = create_descriptor_client(
             self.credential, self.descriptor, "127.0.0.1", keeps_leases=False
         )
+
+    def reissue_credential(self):
+        """Uses the active key, also for a revoked user, whom no account service would answer."""
+        active_key, peer_id = read_active_key(Path(KEY_FILE)), self.client.peer_id
+        credential = Credential(active_key, peer_id, False, None, is_account_issued=True)
+        access_pass = issue_access_pass(active_key, peer_id, self.client.title_id)
+        with self.client.lock:
+            self.client.credential, self.client.access_pass = credential, access_pass
+        self.credential = credential.format_text()
+        self.descriptor["access_pass"] = format_access_pass(access_pass)
 
     def request_descriptor(self, account):
         headers = {"Authorization": f"Bearer {self.credential}", "Sowatch-Login": self.token}
