@@ -9,6 +9,7 @@ SUITE_DIRECTORY = Path(__file__).resolve().parents[1]
 PROJECT_DIRECTORY = SUITE_DIRECTORY.parent
 PREVIOUS_RELEASE_COMMIT = "dc6fd203"
 PLAYER_MODULES = PROJECT_DIRECTORY / "tools/players/node_modules"
+WEB_BUNDLE_PATH = "web/dist/sowatch.min.js"
 BUILD_VARIABLE = "SYSTEM_TEST_BUILD"
 
 
@@ -26,6 +27,9 @@ class Build:
 
     def compile_program(self) -> None:
         subprocess.run([self.launcher, "--version"], check=True, stdout=subprocess.DEVNULL)
+
+    def compile_web_bundle(self) -> None:
+        subprocess.run([self.directory / "web/scripts/build"], check=True)
 
 
 BUILD = Build(Path(os.environ.get(BUILD_VARIABLE, PROJECT_DIRECTORY)))

@@ -28,6 +28,7 @@ from harness.tracker import (
 )
 from harness.viewer import Viewer
 from harness.waiting import SetupError, log_message, poll_until, wait_until
+from harness.web_gateway import WEB_GATEWAY_HEALTH_PORT, WEB_GATEWAY_PORT, WebGateway
 
 KEY_FILE = "cluster.keys"
 CERTIFICATE_FILE, TLS_KEY_FILE = "tls.pem", "tls.key"
@@ -307,6 +308,19 @@ class Cluster:
         account.start_process()
         account.wait_until_ready()
         return account
+
+    def add_web_gateway(self, number: int) -> WebGateway:
+        """Configures a web gateway on loopback, but does not start it."""
+        credential_file = self._derive_secret("web-gateway.credential", "token", "gateway")
+        tracker_section, trust_files = self._get_tracker_section()
+        config = {
+            "listen_address": f"127.0.30.{number}:{WEB_GATEWAY_PORT}",
+            "health_address": f"127.0.30.{number}:{WEB_GATEWAY_HEALTH_PORT}",
+            "credential_file": credential_file,
+            "trackers": tracker_section,
+        }
+        name = f"{self.name}web-gateway-{number}"
+        return WebGateway(name, config, [credential_file, *trust_files], self.build)
 
     def start_followers(
         self,

@@ -238,6 +238,8 @@ def main() -> int:
         builds.compile_previous_release()
     if "PLAYER_MODULES" in sources:
         builds.install_players()
+    if "WEB_BUNDLE_PATH" in sources:
+        builds.Build(options.build.resolve()).compile_web_bundle()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     failed_names = run_tests(tests, bug_ids, options)
     for name in sorted(failed_names):

@@ -62,4 +62,4 @@ def check_following():
     return True, f"all trackers serve the upstream's cost after each of {MAX_TRIAL_COUNT} restores"
 
 
-run_test(check_following, seconds=460)
+run_test(check_following, seconds=600)

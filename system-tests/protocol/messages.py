@@ -57,6 +57,7 @@ REFUSAL_REASONS = (
 )
 FAILURE_KINDS = ("UNREACHABLE", "SLOW", "REFUSED", "CORRUPT", "SUSPECTED", "NO_PATH")
 REACHABILITIES = ("UNKNOWN", "OPEN", "INDEPENDENT_MAPPING", "DEPENDENT_MAPPING", "UDP_BLOCKED")
+BROWSER_REACHABILITIES = ("WEBRTC", "SERVERS_ONLY")
 PATH_KINDS = ("TCP", "DIRECT", "RENDEZVOUS")
 PUNCH_PREFIX = b"\x02\x7f"
 SCHEMA_ID = 1
@@ -160,7 +161,7 @@ FAILURE = Block(("source_id", "q"), ("kind", create_enum_codec(FAILURE_KINDS)))
 ACCESS_PASS_ENTRY = Block(("access_pass", create_hex_codec(ACCESS_PASS.layout.size)))
 ENDPOINT_ENTRY = Block(("endpoint", ENDPOINT))
 VERSION_0_CONNECTIVITY_FIELDS = (
-    ("reachability", create_enum_codec(REACHABILITIES)),
+    ("reachability", create_enum_codec(REACHABILITIES + BROWSER_REACHABILITIES)),
     ("mapping_cookie", "q", 0),
     ("is_rendezvous_requested", "?", False),
     ("local_endpoint", LOCAL_ENDPOINT, None),
@@ -240,6 +241,8 @@ RELAY_NOTICE = Block(
     *RELAY_TICKET_FIELDS,
 )
 HINT = Block(("shard_id", "H"), ("incarnation", "q"), ("sequence", "q"))
+# Only its first fields.
+SIGNAL = Block(("lease_id", "q"), ("viewer_id", "q"))
 
 
 def encode_exchange_groups(exchange: Message) -> bytes:
@@ -392,6 +395,7 @@ TEMPLATES = {
     "rendezvous_notice": Template(6, True, RENDEZVOUS_NOTICE),
     "hint": Template(9, True, HINT),
     "relay_notice": Template(10, True, RELAY_NOTICE),
+    "signal": Template(11, True, SIGNAL),
 }
 KINDS_BY_TEMPLATE_ID = {template.template_id: kind for kind, template in TEMPLATES.items()}
 
