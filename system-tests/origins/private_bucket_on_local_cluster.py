@@ -35,4 +35,4 @@ def check_playback():
     )
 
 
-run_test(check_playback, seconds=40, cores=1)
+run_test(check_playback, seconds=40, cores=3)
