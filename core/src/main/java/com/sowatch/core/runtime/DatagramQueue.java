@@ -1,10 +1,8 @@
 package com.sowatch.core.runtime;
 
 import com.sowatch.protocol.Timing;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -18,6 +16,9 @@ import java.util.function.ObjIntConsumer;
  *
  * <p>Every list may need a server, so servers have a queue of their own. Their role is not
  * authenticated yet, so that queue gets only every second turn while viewers wait.
+ *
+ * <p>A shard ignores an exchange that a later one has overtaken. So what one viewer sends beyond a
+ * round of retransmissions keeps its order, and waits behind the other viewers.
  */
 final class DatagramQueue<D extends ReceivedDatagram> {
   /** Half of a client's shortest timeout. While the oldest datagram is younger, order is kept. */
@@ -29,8 +30,12 @@ final class DatagramQueue<D extends ReceivedDatagram> {
   /** The senders' state is prefetched for this many datagrams together. */
   static final int GROUP_SIZE = 64;
 
-  private final Deque<D> viewerEntries = new ArrayDeque<>();
-  private final Deque<D> serverEntries = new ArrayDeque<>();
+  /** A viewer that has this many datagrams waiting is not merely retransmitting. */
+  static final int MAX_COUNT_PER_VIEWER = 8;
+
+  private final CountingDeque<D> serverEntries = new CountingDeque<>();
+  private final CountingDeque<D> viewerEntries = new CountingDeque<>();
+  private final CountingDeque<D> burstEntries = new CountingDeque<>();
   private final List<D> group = new ArrayList<>(GROUP_SIZE);
   private final long[] peerIds = new long[GROUP_SIZE];
   private final ObjIntConsumer<long[]> prefetcher;
@@ -54,14 +59,14 @@ final class DatagramQueue<D extends ReceivedDatagram> {
     return getSize() == CAPACITY;
   }
 
-  /** A full queue discards the oldest datagram of its longer part. */
+  /** A full queue discards the oldest datagram of a burst, or else of its longer part. */
   void addDatagram(D datagram) {
     if (isFull()) {
-      discardListener.accept(
-          (serverEntries.size() > viewerEntries.size() ? serverEntries : viewerEntries)
-              .removeFirst());
+      CountingDeque<D> longerEntries =
+          serverEntries.getSize() > viewerEntries.getSize() ? serverEntries : viewerEntries;
+      discardListener.accept((burstEntries.isEmpty() ? longerEntries : burstEntries).removeFirst());
     }
-    (datagram.claimsServerRole() ? serverEntries : viewerEntries).addLast(datagram);
+    selectEntries(datagram).addLast(datagram);
   }
 
   /**
@@ -71,10 +76,14 @@ final class DatagramQueue<D extends ReceivedDatagram> {
     int count = Math.min(maxCount, GROUP_SIZE);
     discardExpired(serverEntries, nowMs);
     discardExpired(viewerEntries, nowMs);
+    discardExpired(burstEntries, nowMs);
     isServersTurn = !isServersTurn;
     int serverShare = (count + (isServersTurn ? 1 : 0)) / 2;
-    moveToGroup(serverEntries, Math.max(serverShare, count - viewerEntries.size()), nowMs);
+    moveToGroup(serverEntries, Math.max(serverShare, count - viewerEntries.getSize()), nowMs);
     moveToGroup(viewerEntries, count - group.size(), nowMs);
+    while (group.size() < count && !burstEntries.isEmpty()) {
+      group.add(burstEntries.removeFirst());
+    }
     for (int i = 0; i < group.size(); i++) {
       peerIds[i] = group.get(i).getClaimedPeerId();
     }
@@ -91,23 +100,36 @@ final class DatagramQueue<D extends ReceivedDatagram> {
     while (!viewerEntries.isEmpty()) {
       discardListener.accept(viewerEntries.removeFirst());
     }
+    while (!burstEntries.isEmpty()) {
+      discardListener.accept(burstEntries.removeFirst());
+    }
+  }
+
+  private CountingDeque<D> selectEntries(D datagram) {
+    if (datagram.claimsServerRole()) {
+      return serverEntries;
+    }
+    boolean isBurst =
+        viewerEntries.countSameSender(datagram) >= MAX_COUNT_PER_VIEWER
+            || (!burstEntries.isEmpty() && burstEntries.countSameSender(datagram) > 0);
+    return isBurst ? burstEntries : viewerEntries;
   }
 
   private int getSize() {
-    return viewerEntries.size() + serverEntries.size();
+    return serverEntries.getSize() + viewerEntries.getSize() + burstEntries.getSize();
   }
 
-  private void discardExpired(Deque<D> entries, long nowMs) {
+  private void discardExpired(CountingDeque<D> entries, long nowMs) {
     while (getOldestAgeMs(entries, nowMs) >= Timing.REPLY_TIMEOUT_MS) {
       discardListener.accept(entries.removeFirst());
     }
   }
 
   /** The datagrams keep their order within the group. */
-  private void moveToGroup(Deque<D> entries, int maxCount, long nowMs) {
+  private void moveToGroup(CountingDeque<D> entries, int maxCount, long nowMs) {
     boolean isFifo = getOldestAgeMs(entries, nowMs) <= MAX_FIFO_DELAY_MS;
     int startIndex = group.size();
-    for (int count = Math.min(maxCount, entries.size()); count > 0; count--) {
+    for (int count = Math.min(maxCount, entries.getSize()); count > 0; count--) {
       group.add(isFifo ? entries.removeFirst() : entries.removeLast());
     }
     if (!isFifo) {
@@ -115,7 +137,7 @@ final class DatagramQueue<D extends ReceivedDatagram> {
     }
   }
 
-  private long getOldestAgeMs(Deque<D> entries, long nowMs) {
+  private long getOldestAgeMs(CountingDeque<D> entries, long nowMs) {
     return entries.isEmpty() ? 0 : nowMs - entries.getFirst().getReceivedMs();
   }
 }

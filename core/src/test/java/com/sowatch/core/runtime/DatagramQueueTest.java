@@ -2,6 +2,7 @@ package com.sowatch.core.runtime;
 
 import static com.sowatch.core.runtime.DatagramQueue.CAPACITY;
 import static com.sowatch.core.runtime.DatagramQueue.GROUP_SIZE;
+import static com.sowatch.core.runtime.DatagramQueue.MAX_COUNT_PER_VIEWER;
 import static com.sowatch.core.runtime.DatagramQueue.MAX_FIFO_DELAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,10 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DatagramQueueTest {
   /** Servers have the negative indexes. */
-  private record TestDatagram(int index, long receivedMs) implements ReceivedDatagram {
+  private record TestDatagram(int index, long peerId, long receivedMs) implements ReceivedDatagram {
     @Override
     public long getClaimedPeerId() {
-      return index;
+      return peerId;
     }
 
     @Override
@@ -96,9 +97,54 @@ class DatagramQueueTest {
         .hasSize(GROUP_SIZE);
   }
 
+  @Test
+  void burstOfOneViewerKeepsItsOrderBehindOtherViewers() {
+    addBurst(0, 100, 0);
+    addDatagrams(1_000, 1_010, 0);
+    for (int count = 0; count < MAX_COUNT_PER_VIEWER + 10; count++) {
+      queue.handleGroup(1, 500);
+    }
+    assertThat(handledIndexes).containsAll(listIndexes(1_000, 1_010));
+
+    handledIndexes.clear();
+    addBurst(100, 200, 500);
+    drainQueue(600);
+
+    assertThat(handledIndexes).isEqualTo(listIndexes(MAX_COUNT_PER_VIEWER, 200));
+  }
+
+  @Test
+  void viewerOvertakesBacklogAgainAfterItsBurst() {
+    addBurst(0, 100, 0);
+    drainQueue(Timing.REPLY_TIMEOUT_MS);
+    addDatagrams(1_000, 1_100, 4_000);
+    addBurst(100, 101, 4_500);
+
+    queue.handleGroup(1, 4_500);
+
+    assertThat(discardedCount).isEqualTo(100);
+    assertThat(handledIndexes).containsExactly(100);
+  }
+
+  @Test
+  void floodOfOneViewerDisplacesNoOtherViewer() {
+    addDatagrams(CAPACITY, CAPACITY + 100, 0);
+    addBurst(0, CAPACITY, 0);
+
+    drainQueue(0);
+
+    assertThat(handledIndexes).startsWith(CAPACITY).hasSize(CAPACITY);
+  }
+
+  private void addBurst(int startIndex, int endIndex, long nowMs) {
+    for (int index = startIndex; index < endIndex; index++) {
+      queue.addDatagram(new TestDatagram(index, Long.MAX_VALUE, nowMs));
+    }
+  }
+
   private void addDatagrams(int startIndex, int endIndex, long nowMs) {
     for (int index = startIndex; index < endIndex; index++) {
-      queue.addDatagram(new TestDatagram(index, nowMs));
+      queue.addDatagram(new TestDatagram(index, index, nowMs));
     }
   }
 
