@@ -27,6 +27,12 @@ final class LoadHistory {
 
   private static final int WINDOW_SAMPLE_COUNT = 10;
 
+  /**
+   * An overload of all nodes does not begin or end on all at once. A thread gives up no shard if
+   * none of this many latest samples is overloaded, and takes none if several are.
+   */
+  private static final int RECENT_SAMPLE_COUNT = 3;
+
   /** After an overload of all nodes, the others' windows still show it for up to this long. */
   private static final int MIN_RECOVERY_MS = 1_000 * WINDOW_SAMPLE_COUNT;
 
@@ -67,8 +73,14 @@ final class LoadHistory {
       }
       List<ThreadLoad> overloaded =
           window.stream().filter(sample -> sample.utilization() >= OVERLOAD_UTILIZATION).toList();
-      boolean isOverloaded = overloaded.size() >= MIN_OVERLOADED_SAMPLE_COUNT;
-      means.add(computeMean(isOverloaded ? overloaded : window));
+      long recentCount =
+          window.reversed().stream()
+              .limit(RECENT_SAMPLE_COUNT)
+              .filter(overloaded::contains)
+              .count();
+      boolean isLasting = overloaded.size() >= MIN_OVERLOADED_SAMPLE_COUNT;
+      boolean isOverloaded = isLasting && recentCount > 0;
+      means.add(computeMean(isLasting || recentCount > 1 ? overloaded : window));
       if (isOverloaded) {
         overloadedIndexes.add(index);
       }

@@ -313,6 +313,30 @@ class LoadPlacementTest extends ModelCluster {
   }
 
   @Test
+  void smallShardStaysWhenAnOverloadOfAllNodesEnds() {
+    int largeLeaderId = startClusterWithOneLargeShard();
+    layout.getMemberIds().forEach(nodeId -> slowdowns.put(nodeId, 10.0));
+    slowdowns.put(largeLeaderId, 5.0);
+    assertThat(runCluster(30)).isEmpty();
+    slowdowns.remove(largeLeaderId);
+    assertThat(runCluster(2)).isEmpty();
+    slowdowns.clear();
+
+    assertThat(runCluster(60)).isEmpty();
+  }
+
+  @Test
+  void smallShardStaysWhenAnOverloadOfAllNodesBegins() {
+    int largeLeaderId = startClusterWithOneLargeShard();
+    layout.getMemberIds().forEach(nodeId -> slowdowns.put(nodeId, 10.0));
+    slowdowns.remove(largeLeaderId);
+    assertThat(runCluster(2)).isEmpty();
+    slowdowns.put(largeLeaderId, 5.0);
+
+    assertThat(runCluster(30)).isEmpty();
+  }
+
+  @Test
   void nodeTakesNoLoadForAMinuteAfterItsCrowd() {
     startCluster(3, 6);
     joinsPerSecond = 0.1 * RATE;
@@ -347,6 +371,14 @@ class LoadPlacementTest extends ModelCluster {
     foundCluster(nodeCount, shardCount);
     runCluster(120);
     assertThat(createView().isBalanced()).isTrue();
+  }
+
+  /** Returns the leader of the shard that is twice as large as the other two. */
+  private int startClusterWithOneLargeShard() {
+    shardUtilization = 0.12;
+    shardSizes.put(0, 2.0);
+    startCluster(3, 3);
+    return createView().findShardLeaderIds().getFirst();
   }
 
   /** Returns the shards that moved. */
