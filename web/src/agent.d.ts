@@ -37,6 +37,7 @@ declare module "sowatch-agent" {
     readonly receivedBytes: number;
     readonly isConnected: boolean;
     readonly isRetryInvited: boolean;
+    readonly isPieceMissing: boolean;
     readonly isPieceComplete: boolean;
     readonly isPieceStored: boolean;
     readonly corruptOffset: number;

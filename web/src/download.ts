@@ -3,6 +3,7 @@ import { areEqual, joinBytes, type Bytes } from "./bytes.js";
 import type { SourceKind } from "./events.js";
 
 export const BUSY_STATUS = 503;
+const NOT_HELD_STATUS = 404;
 
 export interface DownloadListener {
   onBytesReceived(download: Download, byteCount: number): void;
@@ -48,6 +49,10 @@ export class Download implements AgentDownload {
 
   get isRetryInvited(): boolean {
     return this.refusalStatus === BUSY_STATUS;
+  }
+
+  get isPieceMissing(): boolean {
+    return this.refusalStatus === NOT_HELD_STATUS;
   }
 
   get isEnded(): boolean {

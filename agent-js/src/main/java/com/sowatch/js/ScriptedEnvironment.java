@@ -223,6 +223,11 @@ final class ScriptedEnvironment implements ViewerEnvironment {
   }
 
   @Override
+  public boolean isPieceMissing(Transfer transfer) {
+    return transfer.getPiece() % 5 == 1;
+  }
+
+  @Override
   public boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified) {
     return getDownload(segment).isCorrupt;
   }

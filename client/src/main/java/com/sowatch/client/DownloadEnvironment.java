@@ -38,6 +38,11 @@ interface DownloadEnvironment extends ViewerEnvironment {
   }
 
   @Override
+  default boolean isPieceMissing(Transfer transfer) {
+    return PieceTransfers.getDownload(transfer).isPieceMissing();
+  }
+
+  @Override
   default boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified) {
     int offset = Math.max(segment.getOffset(), PieceTransfers.findStartOffset(verified));
     int length = Math.min(endOffset, verified.getOffset() + verified.getLength()) - offset;

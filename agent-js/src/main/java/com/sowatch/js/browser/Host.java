@@ -95,6 +95,9 @@ public interface Host extends JSObject {
     @JSProperty("isRetryInvited")
     boolean isRetryInvited();
 
+    @JSProperty("isPieceMissing")
+    boolean isPieceMissing();
+
     @JSProperty("isPieceComplete")
     boolean isPieceComplete();
 

@@ -123,6 +123,11 @@ final class HostEnvironment implements ViewerEnvironment, SignalExchange.Environ
   }
 
   @Override
+  public boolean isPieceMissing(Transfer transfer) {
+    return getDownload(transfer).isPieceMissing();
+  }
+
+  @Override
   public double getArrivalBytesPerMs(Transfer transfer) {
     return getDownload(transfer).getArrivalBytesPerMs();
   }

@@ -40,6 +40,9 @@ public interface TransferEnvironment {
    */
   boolean isRetryInvited(Transfer transfer);
 
+  /** Returns whether the source refused {@code transfer} because it does not hold the piece. */
+  boolean isPieceMissing(Transfer transfer);
+
   /**
    * Returns whether the bytes that {@code segment} supplied, from its offset to {@code endOffset},
    * differ from those that {@code verified} and its previous transfers have there.

@@ -261,7 +261,9 @@ final class TransferRunner {
 
   private boolean tryHandleWindowMiss(Attempt attempt, FailureKind failure, long nowMs) {
     Transfer transfer = attempt.getTransfer();
-    if (transfer.isDirect() || !selector.handleWindowMiss(transfer, failure, nowMs)) {
+    if (transfer.isDirect()
+        || environment.isPieceMissing(transfer)
+        || !selector.handleWindowMiss(transfer, failure, nowMs)) {
       return false;
     }
     if (attempt.wasLinkLimited(nowMs)) {

@@ -376,6 +376,11 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
   }
 
   @Override
+  public boolean isPieceMissing(Transfer transfer) {
+    return getDownload(transfer).isRefused && getDownload(transfer).verdict == null;
+  }
+
+  @Override
   public boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified) {
     return getDownload(segment).isCorrupt;
   }

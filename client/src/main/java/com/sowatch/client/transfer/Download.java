@@ -163,6 +163,10 @@ public final class Download {
     return status == PieceProtocol.BUSY_STATUS;
   }
 
+  public boolean isPieceMissing() {
+    return status == PieceProtocol.NOT_HELD_STATUS;
+  }
+
   public void cancel() {
     if (!isEnded) {
       isEnded = true;

@@ -2,8 +2,10 @@ package com.sowatch.lab.network;
 
 import com.sowatch.client.storage.OfferLog;
 import com.sowatch.lab.history.StoredCache;
+import com.sowatch.lab.workload.Geography;
 import com.sowatch.lab.workload.Session;
 import com.sowatch.lab.workload.ViewerProfile;
+import java.util.random.RandomGenerator;
 
 /**
  * What a viewer's process starts from.
@@ -29,6 +31,11 @@ public record ViewerPlan(
     RESTART,
     /** It is not scored, and leaves if its join is shed. */
     JOIN_STORM
+  }
+
+  /** By default, the SDK lets the system choose its port at each start. */
+  int choosePort(RandomGenerator random) {
+    return isRestart ? random.nextInt(32_768, 65_536) : Geography.SOURCE_PORT;
   }
 
   /**

@@ -10,6 +10,8 @@ public final class PieceProtocol {
   /** No slot is free. After any other error status, a viewer backs off. */
   public static final int BUSY_STATUS = 503;
 
+  public static final int NOT_HELD_STATUS = 404;
+
   /** The body of a server's 410 for a title whose name may have a successor. */
   public static final String DELETED_MESSAGE = "the title is deleted";
 

@@ -137,7 +137,8 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     }
     StoredPiece piece = server.store().findPiece(titleId, Integer.parseInt(path.group(2)));
     if (piece == null) {
-      throw new RefusedException(404, "the piece is not held", titleStatus);
+      throw new RefusedException(
+          PieceProtocol.NOT_HELD_STATUS, "the piece is not held", titleStatus);
     }
     ByteRange range =
         ByteRange.parseHeader(request.headers().get(HttpHeaderNames.RANGE), piece.length());
