@@ -42,6 +42,12 @@ final class LeaderSearch {
   /** Whether a hint has replaced the presumed leader since a leader last answered. */
   private boolean isLeaderHinted;
 
+  /** Whether a tracker has named the presumed leader in reply to the pending exchange. */
+  private boolean isLeaderConfirmed;
+
+  /** Whether only the presumed leader can have sent some acknowledgement of the latest term. */
+  private boolean isLeaderProved;
+
   private int alternateIndex;
   private int timeoutCount;
 
@@ -91,6 +97,10 @@ final class LeaderSearch {
 
   boolean isAwaitingAlternate() {
     return target.equals(silentAlternate);
+  }
+
+  void onExchangeBegun() {
+    isLeaderConfirmed = false;
   }
 
   /** Asks the leader next, and then each other replica. */
@@ -167,6 +177,7 @@ final class LeaderSearch {
     alternateIndex = hint.equals(leader) ? alternateIndex : 0;
     isSweeping = false;
     isLeaderHinted |= !hint.equals(leader);
+    isLeaderConfirmed = true;
     leader = hint;
     isAskingAlternate = false;
     return true;
@@ -181,25 +192,31 @@ final class LeaderSearch {
 
   /**
    * An acknowledgement does not name its sender, and may answer an earlier copy of the exchange. So
-   * a silent leader is replaced only with further evidence, or at the second such reply in a row.
+   * a silent leader is replaced only with further evidence, or, if it was itself a guess, at the
+   * second such reply in a row.
    *
    * @param isLeaderSuspect whether the term is new, or the leader has missed a whole exchange
    */
   void onAcknowledged(boolean isLeaderSuspect) {
-    boolean isAmbiguous = isAwaitingAlternate();
+    boolean isAmbiguous = isAwaitingAlternate() && !isLeaderConfirmed && !isLeaderProved;
     Endpoint sender = leader;
     if (!isLeaderHinted && (isLeaderSuspect || (isAmbiguous && wasAnswerAmbiguous))) {
       sender =
           silentAlternate != null ? silentAlternate : leader.equals(silentLeader) ? target : leader;
     }
     boolean keepsLeader = sender.equals(leader);
+    isLeaderProved =
+        keepsLeader
+            && (!hasAskedAlternate || isLeaderConfirmed || (isLeaderProved && !isLeaderSuspect));
     adoptLeader(sender);
     wasAnswerAmbiguous = isAmbiguous && keepsLeader;
   }
 
   /** For a reply whose term cannot be compared. An alternate that has sent a hint is no leader. */
   void onAnswered() {
-    adoptLeader(isAwaitingAlternate() ? target : leader);
+    Endpoint sender = isAwaitingAlternate() && !isLeaderConfirmed ? target : leader;
+    isLeaderProved &= sender.equals(leader);
+    adoptLeader(sender);
   }
 
   private void adoptLeader(Endpoint sender) {

@@ -138,8 +138,9 @@ final class SendSchedule {
     return timeoutMs;
   }
 
+  /** A server's heartbeats can be closer together than its timeout, and must not restart it. */
   void setTimeoutMs(long newTimeoutMs) {
-    timeoutMs = newTimeoutMs;
+    timeoutMs = budget.isServer() ? Math.min(timeoutMs, newTimeoutMs) : newTimeoutMs;
   }
 
   /** Returns until when the echo advances: for a source, long enough to survive a second loss. */
@@ -158,6 +159,10 @@ final class SendSchedule {
 
   /** Returns whether the silence is too long to be explained by lost datagrams. */
   private boolean isBackedOff(long nowMs) {
+    // Every list may need a server, so one keeps its rate for as long as that can save its stamp.
+    if (budget.isServer()) {
+      return isUnreachable(nowMs);
+    }
     return unansweredSinceMs != NEVER
         && nowMs - unansweredSinceMs >= 3L * RETRY_SPACING_MS + paceMs;
   }
@@ -320,6 +325,10 @@ final class SendSchedule {
   /** Sends nothing for {@code durationMs}. */
   void pause(int durationMs, long nowMs) {
     notBeforeMs = Math.max(notBeforeMs, nowMs + durationMs);
+  }
+
+  boolean isPaused(long nowMs) {
+    return nowMs < notBeforeMs;
   }
 
   /** A leader has replied to the exchange that was first sent at {@code firstSentMs}. */

@@ -285,8 +285,11 @@ public final class TrackerClient {
     if (link == null
         || exchange == null
         || reply.incarnation() != incarnation
-        || reply.sequence() != exchange.sequence()
-        || nowMs - link.firstSentMs >= Timing.REPLY_TIMEOUT_MS) {
+        || reply.sequence() != exchange.sequence()) {
+      return;
+    }
+    if (nowMs - link.firstSentMs >= Timing.REPLY_TIMEOUT_MS) {
+      link.onLateReply(reply);
       return;
     }
     lastReplyMs = nowMs;

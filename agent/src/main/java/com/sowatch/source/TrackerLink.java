@@ -1,5 +1,6 @@
 package com.sowatch.source;
 
+import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
@@ -222,6 +223,7 @@ public final class TrackerLink {
     latestSequence = exchange == null ? latestSequence : exchange.sequence();
     firstSentMs = nowMs;
     isExchangeRequested = false;
+    search.onExchangeBegun();
   }
 
   /**
@@ -238,6 +240,10 @@ public final class TrackerLink {
 
   void onRefusedByNonLeader(Refusal refusal, long nowMs) {
     if (refusal.reason() == RefusalReason.NO_QUORUM) {
+      // A replica refuses all copies that it has held at once.
+      if (schedule.isPaused(nowMs)) {
+        return;
+      }
       outageEvidence += MIN_OUTAGE_EVIDENCE;
       search.onLeaderUnknown();
       schedule.onRedirected(false, refusal.retryAfterMs(), nowMs);
@@ -248,6 +254,16 @@ public final class TrackerLink {
         schedule.onLeaderChanged();
       }
       schedule.onRedirected(search.followHint(), refusal.retryAfterMs(), nowMs);
+    }
+  }
+
+  /**
+   * The reply is too late to use, but a new term still shows that an alternate has been elected.
+   */
+  void onLateReply(Reply reply) {
+    Acknowledgement acknowledgement = reply.acknowledgement();
+    if (acknowledgement != null && hasStamp() && acknowledgement.stamp().term() > stampTerm) {
+      search.onAcknowledged(true);
     }
   }
 

@@ -6,6 +6,7 @@ import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
+import com.sowatch.protocol.Timing;
 import org.junit.jupiter.api.Test;
 
 /** A reply arrives after the exchange has been repeated at the successor. */
@@ -20,8 +21,34 @@ class LateReplyTest extends TrackerClientFixture {
   }
 
   @Test
-  void successorThatKeepsAnsweringReplacesASilentLeader() {
+  void lateRepliesOfTheSameTermKeepALeaderThatHasAnsweredAlone() {
     registerLink();
+
+    acknowledgeAfterRepetition();
+    acknowledgeAfterRepetition();
+
+    assertThat(findNextTargetIndex()).isZero();
+  }
+
+  @Test
+  void lateReplyToAJoinKeepsTheLeaderThatAHintHasConfirmed() {
+    request = REPAIR;
+    runUntilTarget(1);
+    var notLeader = new Refusal(RefusalReason.NOT_LEADER, 150);
+    deliverReply(Reply.refuse(getLastExchange(), notLeader, DIRECTORY.getRoute(0)));
+    sent.clear();
+    runUntilTarget(1);
+
+    deliverReply(createAcknowledgement(getLastExchange(), 0, true));
+
+    assertThat(link.getLeader()).isEqualTo(REPLICAS.getFirst());
+  }
+
+  @Test
+  void successorThatKeepsAnsweringReplacesASilentLeader() {
+    // Only one exchange is acknowledged, so no reply of this term proves who leads.
+    runFor(0);
+    deliverReply(createAcknowledgement(getLastExchange(), 0, true));
 
     acknowledgeAfterRepetition();
     acknowledgeAfterRepetition();
@@ -33,14 +60,28 @@ class LateReplyTest extends TrackerClientFixture {
   void successorReplacesALeaderThatHasMissedAWholeExchange() {
     registerLink();
     sent.clear();
-    while (!listTargetIndexes().contains(1)) {
-      runFor(10);
-    }
+    runUntilTarget(1);
     runFor(10);
 
     deliverReply(createAcknowledgement(getLastExchange(), 0));
 
     assertThat(findNextTargetIndex()).isOne();
+  }
+
+  @Test
+  void replyOfANewTermReplacesTheLeaderEvenIfItIsTooLate() {
+    intervalMs = 10_000;
+    registerLink();
+    sent.clear();
+    runUntilTarget(1);
+    runFor(Timing.REPLY_TIMEOUT_MS);
+    acceptedReplyCount = 0;
+    term = 2;
+
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+
+    assertThat(acceptedReplyCount).isZero();
+    assertThat(link.getLeader()).isEqualTo(REPLICAS.get(1));
   }
 
   @Test
@@ -65,10 +106,14 @@ class LateReplyTest extends TrackerClientFixture {
     request = REPAIR;
     sent.clear();
     link.requestExchange(nowMs);
-    while (!listTargetIndexes().contains(1)) {
+    runUntilTarget(1);
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+  }
+
+  private void runUntilTarget(int targetIndex) {
+    while (!listTargetIndexes().contains(targetIndex)) {
       runFor(10);
     }
-    deliverReply(createAcknowledgement(getLastExchange(), 0));
   }
 
   private int findNextTargetIndex() {

@@ -52,6 +52,7 @@ abstract class TrackerClientFixture {
   final TrackerLink link = client.openLink(DIRECTORY.getRoute(0), 0);
   TrackerClient.Request request = TrackerClient.Request.HEARTBEAT;
   int intervalMs = INTERVAL_MS;
+  long term = 1;
   int returnDelayMs;
   int acceptedReplyCount;
   long nowMs;
@@ -83,7 +84,7 @@ abstract class TrackerClientFixture {
   Reply createAcknowledgement(Exchange exchange, int leaseCount, boolean isEchoFresh) {
     var acknowledgement =
         new Acknowledgement(
-            new Stamp(1, nowMs, 0),
+            new Stamp(term, nowMs, 0),
             isEchoFresh,
             intervalMs,
             requireNonNull(exchange.offer()).update().sequence(),

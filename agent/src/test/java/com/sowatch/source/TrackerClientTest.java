@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
@@ -216,6 +217,42 @@ class TrackerClientTest extends TrackerClientFixture {
     }
 
     assertThat(link.isShardDown(Long.MAX_VALUE)).isTrue();
+  }
+
+  @Test
+  void copiesOfOneReportOfNoQuorumCountOnce() {
+    registerLink();
+    runFor(INTERVAL_MS);
+    Reply refusal =
+        Reply.refuse(getLastExchange(), new Refusal(RefusalReason.NO_QUORUM, 4_000), null);
+
+    deliverReply(refusal);
+    deliverReply(refusal);
+    deliverReply(refusal);
+
+    assertThat(link.isShardDown(Long.MAX_VALUE)).isFalse();
+  }
+
+  @Test
+  void serverAsksTheSuccessorAlthoughItsTimeoutExceedsItsInterval() {
+    intervalMs = 1_000;
+    client.actAsServer();
+    TrackerLink serverLink = client.openLink(new Route(1, 1, 2, REPLICAS), nowMs);
+    client.closeLink(link, nowMs);
+    for (int count = 0; count < 20; count++) {
+      runFor(1_000 - 1);
+      Exchange exchange = getLastExchange();
+      Acknowledgement acknowledgement = createAcknowledgement(exchange, 0, true).acknowledgement();
+      deliverReply(
+          new Reply(
+              1, exchange.incarnation(), exchange.sequence(), acknowledgement, null, null, null));
+    }
+    assertThat(serverLink.getLeader()).isEqualTo(REPLICAS.getFirst());
+    sent.clear();
+
+    runFor(4_000);
+
+    assertThat(listTargetIndexes()).contains(1);
   }
 
   @Test

@@ -36,8 +36,8 @@ public interface Replica {
   int getLeaderId();
 
   /**
-   * Returns the time since this replica last heard from a leader, led or started; 0 while it leads.
-   * Takes no lock.
+   * Returns the time since this replica last heard from a leader, led or started; 0 from when it
+   * wins an election. Takes no lock.
    */
   long getLeaderSilenceMs();
 

@@ -96,13 +96,16 @@ class OverloadTest {
     assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
   }
 
-  /** One kind can stay below the limit by chance, so the bug is fixed only once both do. */
+  /** A run can stay below the limit by chance, so the bug is fixed only once all do. */
   @ExpectedFailure("limit-probe")
   @Test
   void probeOfAPacketLimitPostponesFewExchanges() throws IOException {
-    for (ViewerKind kind : ViewerKind.values()) {
-      assertReturnTimesAreHardlyUsedOncePaced(
-          runScenario("packet_limit: 0.333", "", kind.pollingShare, 10 * kind.stepSeconds), kind);
+    for (int seed = 1; seed <= 4; seed++) {
+      for (ViewerKind kind : ViewerKind.values()) {
+        assertReturnTimesAreHardlyUsedOncePaced(
+            runScenario("packet_limit: 0.333", "", kind.pollingShare, 10 * kind.stepSeconds, seed),
+            kind);
+      }
     }
   }
 
@@ -272,6 +275,12 @@ class OverloadTest {
   private Measurements runScenario(
       String trackerSettings, String event, int pollingShare, int durationSeconds)
       throws IOException {
+    return runScenario(trackerSettings, event, pollingShare, durationSeconds, 1);
+  }
+
+  private Measurements runScenario(
+      String trackerSettings, String event, int pollingShare, int durationSeconds, long seed)
+      throws IOException {
     Path base = Path.of("../scenarios/steady.yaml").toAbsolutePath();
     Scenario scenario =
         ScenarioLoader.loadScenario(
@@ -280,7 +289,7 @@ class OverloadTest {
                 SMALL_WORLD.formatted(
                     base, durationSeconds, pollingShare, trackerSettings, event)));
     Measurements measurements =
-        Simulation.run(World.createWorld(scenario, 1), Policy.SOWATCH, 0.1, 1, _ -> {})
+        Simulation.run(World.createWorld(scenario, seed), Policy.SOWATCH, 0.1, 1, _ -> {})
             .measurements();
     assertThat(measurements.getViolationExamples()).isEmpty();
     return measurements;

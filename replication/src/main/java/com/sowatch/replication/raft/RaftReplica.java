@@ -167,6 +167,10 @@ public final class RaftReplica implements Replica {
 
   @Override
   public long getLeaderSilenceMs() {
+    // With slow disks, the winner of an election takes seconds to commit its first entry.
+    if (getNode().isLeader(false)) {
+      return 0;
+    }
     return TimeUnit.NANOSECONDS.toMillis(
         Math.min(applier.getNanosSinceLeadership(), detector.getSilenceNanos()));
   }
