@@ -219,9 +219,12 @@ public final class AdmissionController {
   /**
    * Returns whether a thread that leads no shard must discard its datagrams. They are the retries
    * that overloaded leaders have dropped, and redirecting them would take those leaders' CPU time.
+   * After a change of leaders, clients need the redirects.
    */
   public boolean isFollowerShed(long nowMs) {
-    return nowMs < node.starvedUntilMs && meter.getWorkShare() > MAX_FOLLOWER_WORK_SHARE;
+    return nowMs < node.starvedUntilMs
+        && nowMs >= node.staleRoutesEndMs
+        && meter.getWorkShare() > MAX_FOLLOWER_WORK_SHARE;
   }
 
   public void updateAdmission(long nowMs) {

@@ -123,6 +123,20 @@ class AdmissionControllerTest {
     assertThat(follower.isFollowerShed(7_000)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "0, true"})
+  void followerIsNotShedWhileClientsLookForANewLeader(int remainingMs, boolean isShed) {
+    node.recordLeaderChange(1_000 + remainingMs - TrackerCapacity.STALE_ROUTE_MS);
+    var followerMeter = new LoadMeter(_ -> {}, 0);
+    var follower = new AdmissionController(followerMeter, node, new SplittableRandom(2), 0);
+    meter.recordBusyTime(500);
+    meter.recordBusyTime(1_000);
+    controller.recordCpuTime(500, 1_000);
+    followerMeter.recordBusyTime(100);
+
+    assertThat(follower.isFollowerShed(1_000)).isEqualTo(isShed);
+  }
+
   private void assertNoPacketLimit() {
     assertThat(node.addSample(new TrafficSample(), 20_000).joinAllowance())
         .isEqualTo(Integer.MAX_VALUE);

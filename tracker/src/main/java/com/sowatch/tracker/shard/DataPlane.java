@@ -138,8 +138,11 @@ public final class DataPlane implements AutoCloseable {
   }
 
   public synchronized void setRouting(RoutingTable routing) {
-    if (node.context.routing == null) {
+    RoutingTable previous = node.context.routing;
+    if (previous == null) {
       confirmationDeadlineMs = MonotonicClock.readMs() + CONFIRMATION_TIMEOUT_MS;
+    } else if (!routing.hasSameLeaders(previous)) {
+      node.context.capacity.recordLeaderChange(MonotonicClock.readMs());
     }
     node.context.heap.recordRouting(routing, MonotonicClock.readMs());
     node.context.routing = routing;
