@@ -5,6 +5,7 @@ import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.tracker.control.IsolationDetector.ClientContact;
 import com.sowatch.tracker.shard.DataPlane;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -73,11 +74,12 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
                 report -> report.problem().isEmpty() && report.unreachableShardIds().isEmpty());
   }
 
-  /** Returns whether no replica or leadership is moving or due to move. */
+  /** Returns whether no replica or leadership is moving or due to move, and no node is settling. */
   public boolean isBalanced() {
     return layout.addition() == null
         && layout.groups().stream().noneMatch(Placement::isChanging)
         && new ReplicaPlanner(this, Set.of()).planLayout().equals(layout)
+        && reports.values().stream().noneMatch(report -> report.load().isSettling())
         && LeaderPlanner.planMoves(this).isEmpty();
   }
 
@@ -182,7 +184,7 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
                       LoadPlanner.hasCapacity(this, group, id, LoadHistory.OVERLOAD_UTILIZATION)
                           && !isSlow(id, group)),
               layout.getSuccessorId(shards.size()),
-              Math.max(MIN_EXCHANGE_RATE, getLoad(leaderId).getRate(shards.size()))));
+              getWeight(group)));
     }
     return SuccessorPlanner.planSuccessors(
         shards, layout.getZones(), LoadPlanner.computeSlowdowns(this));
@@ -225,9 +227,25 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
         .filter(id ->
             id == leaderId
                 || group.isControlGroup()
+                || (!isAvailable(leaderId) && canShareHandover(id, group))
                 || (!getLoad(id).isSaturated()
                     && LoadPlanner.hasCapacity(this, group, id, LoadPlanner.SAFE_UTILIZATION)))
         .toList();
+  }
+
+  /**
+   * Returns whether a node has an idle thread for the shard, and carries as many as the leaving
+   * leader or has never been overloaded. To spare it for a brief saturation or a past overload
+   * would give all of the leader's shards to one other node.
+   */
+  private boolean canShareHandover(int nodeId, Placement group) {
+    NodeLoad load = getLoad(nodeId);
+    List<Integer> leaderIds = findShardLeaderIds();
+    return NodeLoad.sumRates(load.getThread(layout.groups().indexOf(group))) == 0
+        && load.overloadedIndexes().isEmpty()
+        && (load.overloadCost() == 0
+            || Collections.frequency(leaderIds, nodeId)
+                >= Collections.frequency(leaderIds, findLeaderId(group)));
   }
 
   /** Returns whether the leader's load explains why its commits are late or its clients silent. */
@@ -236,6 +254,16 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     return isAvailable(leaderId)
         && getLoad(leaderId).isSaturated()
         && (hasLateCommits(leaderId, group) || isIsolated(leaderId));
+  }
+
+  /** Returns a shard's exchanges a second, or the minimum below which shards count as equal. */
+  double getWeight(Placement shard) {
+    return Math.max(
+        MIN_EXCHANGE_RATE, getLoad(findLeaderId(shard)).getRate(layout.groups().indexOf(shard)));
+  }
+
+  double getDemand(Placement group) {
+    return getLoad(findLeaderId(group)).getDemand(layout.groups().indexOf(group));
   }
 
   NodeLoad getLoad(int nodeId) {

@@ -220,14 +220,12 @@ public final class ControlPlane implements AutoCloseable {
     }
     ClusterView view = collectView();
     List<Callable<Boolean>> transfers = new ArrayList<>();
-    LeaderPlanner.planTransfers(view)
+    HandoverPlanner.planTransfers(view, getNodeId())
         .forEach((group, targetId) -> {
-          if (view.findLeaderId(group) == getNodeId()) {
-            var command =
-                LocalReplicas.GroupCommand.create(view, getNodeId(), group, List.of(targetId));
-            transfers.add(
-                () -> rpc.callNode(getNodeId(), LocalReplicas.TRANSFER_LEADERSHIP, command));
-          }
+          var command =
+              LocalReplicas.GroupCommand.create(view, getNodeId(), group, List.of(targetId));
+          transfers.add(
+              () -> rpc.callNode(getNodeId(), LocalReplicas.TRANSFER_LEADERSHIP, command));
         });
     if (!transfers.isEmpty()) {
       LOG.info("handing over {} leaderships", transfers.size());

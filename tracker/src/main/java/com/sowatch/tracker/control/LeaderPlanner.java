@@ -51,7 +51,7 @@ final class LeaderPlanner {
     // The shards that stay are counted first. Balancing moves the first shard that fits, and a
     // target of unknown speed should get a small one.
     view.layout().groups().stream()
-        .sorted(Comparator.comparing(planner::mustMove).thenComparingDouble(planner::getDemand))
+        .sorted(Comparator.comparing(planner::mustMove).thenComparingDouble(view::getDemand))
         .forEach(planner::assignLeader);
     boolean isImproved = true;
     while (isImproved) {
@@ -126,10 +126,6 @@ final class LeaderPlanner {
     return leaderIds.entrySet().stream()
         .filter(each -> each.getValue() == nodeId && view.findLeaderId(each.getKey()) != nodeId)
         .count();
-  }
-
-  private double getDemand(Placement group) {
-    return view.getLoad(view.findLeaderId(group)).getDemand(view.layout().groups().indexOf(group));
   }
 
   private int countShards(int nodeId) {

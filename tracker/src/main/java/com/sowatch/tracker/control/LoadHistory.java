@@ -25,6 +25,13 @@ final class LoadHistory {
   /** A process's first seconds as a leader run uncompiled code, and say nothing of its speed. */
   static final int COLD_SAMPLE_COUNT = 20;
 
+  /** Until then, it lacks about a fifth of its capacity, which another node's restart may need. */
+  static final int SETTLING_SAMPLE_COUNT = 30;
+
+  // A node with less load has capacity to spare even then.
+  private static final double MIN_SETTLING_RATE = 250;
+  private static final double MIN_SETTLING_UTILIZATION = 0.2;
+
   private static final int WINDOW_SAMPLE_COUNT = 10;
 
   /**
@@ -56,7 +63,8 @@ final class LoadHistory {
     List<Set<Integer>> newShardIds =
         samples.stream().map(sample -> sample.exchangesPerSecondByShardId().keySet()).toList();
     boolean isCold = leaderSampleCount <= COLD_SAMPLE_COUNT;
-    if (isCold && newShardIds.stream().anyMatch(ids -> !ids.isEmpty())) {
+    if (leaderSampleCount <= SETTLING_SAMPLE_COUNT
+        && newShardIds.stream().anyMatch(ids -> !ids.isEmpty())) {
       leaderSampleCount++;
     }
     if (isCold || !newShardIds.equals(shardIds)) {
@@ -85,11 +93,16 @@ final class LoadHistory {
         overloadedIndexes.add(index);
       }
     }
-    updateOverload(new NodeLoad(means, overloadedIndexes, 0, 0), nowMs);
+    updateOverload(new NodeLoad(means, overloadedIndexes, 0, 0, false), nowMs);
     if (!isCold) {
       updateMeanCost(samples);
     }
-    return new NodeLoad(means, overloadedIndexes, overloadCost, meanCost);
+    boolean isSettling =
+        leaderSampleCount <= SETTLING_SAMPLE_COUNT
+            && means.stream().mapToDouble(NodeLoad::sumRates).sum() >= MIN_SETTLING_RATE
+            && means.stream().mapToDouble(ThreadLoad::utilization).sum()
+                >= MIN_SETTLING_UTILIZATION;
+    return new NodeLoad(means, overloadedIndexes, overloadCost, meanCost, isSettling);
   }
 
   private void updateMeanCost(List<ThreadLoad> samples) {

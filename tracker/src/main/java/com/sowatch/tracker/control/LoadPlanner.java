@@ -39,8 +39,11 @@ final class LoadPlanner {
           .filter(id -> predictUtilization(view, id, shardId, rate) <= maxUtilization)
           .forEach(id -> transfers.add(Map.entry(group, id)));
     }
+    Comparator<Map.Entry<Placement, Integer>> byTargetRate =
+        Comparator.comparingDouble(transfer -> view.getLoad(transfer.getValue()).sumRates());
+    // The target may have just restarted, so it gets the smallest shard.
     return transfers.stream()
-        .min(Comparator.comparingDouble(transfer -> view.getLoad(transfer.getValue()).sumRates()))
+        .min(byTargetRate.thenComparingDouble(transfer -> view.getDemand(transfer.getKey())))
         .map(transfer -> Map.ofEntries(transfer))
         .orElse(Map.of());
   }

@@ -3,6 +3,7 @@ package com.sowatch.tracker.control;
 import com.sowatch.core.runtime.ThreadLoad;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A node's load over the last seconds. A cost is a thread's utilization for each exchange a second.
@@ -11,13 +12,19 @@ import java.util.List;
  * @param overloadedIndexes the threads that were overloaded for much of that time
  * @param overloadCost the cost in the node's last overload; 0 if that is no longer relevant
  * @param meanCost over all threads and about the last minute in which the node was busy; or 0
+ * @param isSettling whether the process is busy, and has led too briefly to have its full capacity
  */
 public record NodeLoad(
     List<ThreadLoad> threads,
     List<Integer> overloadedIndexes,
     double overloadCost,
-    double meanCost) {
-  static final NodeLoad IDLE = new NodeLoad(List.of(ThreadLoad.IDLE), List.of(), 0, 0);
+    double meanCost,
+    Boolean isSettling) {
+  static final NodeLoad IDLE = new NodeLoad(List.of(ThreadLoad.IDLE), List.of(), 0, 0, false);
+
+  public NodeLoad {
+    isSettling = Objects.requireNonNullElse(isSettling, false); // dc6fd203 does not send it.
+  }
 
   static double sumRates(ThreadLoad thread) {
     return thread.exchangesPerSecondByShardId().values().stream().mapToDouble(rate -> rate).sum();

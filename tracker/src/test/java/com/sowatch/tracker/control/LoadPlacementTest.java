@@ -12,6 +12,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Closes the loop from the nodes' samples over the planners and the pacer back to the load. */
 class LoadPlacementTest extends ModelCluster {
@@ -159,6 +161,50 @@ class LoadPlacementTest extends ModelCluster {
   }
 
   @Test
+  void clusterIsBalancedOnlyOnceARestartedNodeHasSettled() {
+    startRestartedNodeWithOneShard();
+    slowdowns.clear();
+
+    assertThat(runCluster(LoadHistory.SETTLING_SAMPLE_COUNT - 5)).hasSize(1);
+    assertThat(createView().isBalanced()).isFalse();
+    runCluster(5);
+    assertThat(createView().isBalanced()).isTrue();
+  }
+
+  @Test
+  void leavingNodeAlsoHandsOverToANodeWhoseOverloadHasEnded() {
+    startCluster(3, 6);
+    joinsPerSecond = RATE;
+    burstFactors.put(2, 1.2);
+    slowdowns.put(2, 3.0);
+    runCluster(15);
+    burstFactors.clear();
+    slowdowns.clear();
+    runCluster(30);
+    layout = layout.withNode(layout.getNode(1).withState(TrackerNode.State.DRAINING));
+
+    assertThat(LeaderPlanner.planTransfers(createView()).values()).contains(2);
+  }
+
+  @Test
+  void leavingNodeAlsoHandsOverToARestartedNodeThatIsSaturated() {
+    startRestartedNodeWithOneShard();
+    layout = layout.withNode(layout.getNode(1).withState(TrackerNode.State.DRAINING));
+
+    assertThat(LeaderPlanner.planTransfers(createView()).values()).contains(2);
+  }
+
+  @Test
+  void nodeWhoseThreadsAreAllOverloadedLosesItsSmallestShard() {
+    shardUtilization = 0.2;
+    shardSizes.putAll(Map.of(0, 1.3, 1, 1.3, 2, 1.3));
+    startCluster(3, 6);
+    slowdowns.put(1, 5.0);
+
+    assertThat(runCluster(60).getFirst().groupId()).isIn("shard-3", "shard-4", "shard-5");
+  }
+
+  @Test
   void swapWaitsUntilLongAfterAnOverload() {
     foundCluster(6, 12);
     LeaderPlanner.planTransfers(createView())
@@ -179,6 +225,23 @@ class LoadPlacementTest extends ModelCluster {
     layout = layout.withNode(layout.getNode(1).withState(TrackerNode.State.DRAINING));
 
     assertThat(LeaderPlanner.planTransfers(createView()).values()).containsExactlyInAnyOrder(0, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.0, 1", "3.0, 0"})
+  void stoppingNodeSparesTheLeaderOfALargeShard(double shardSize, int expectedCount) {
+    shardUtilization = 0.1;
+    shardSizes.put(0, shardSize);
+    startCluster(3, 6);
+    int largeLeaderId = createView().findShardLeaderIds().getFirst();
+    int stoppingId = (largeLeaderId + 1) % 3;
+    layout = layout.withNode(layout.getNode(stoppingId).withState(TrackerNode.State.DRAINING));
+
+    Map<Placement, Integer> transfers = HandoverPlanner.planTransfers(createView(), stoppingId);
+
+    transfers.keySet().removeIf(Placement::isControlGroup);
+    assertThat(transfers).hasSize(2).doesNotContainValue(stoppingId);
+    assertThat(Collections.frequency(transfers.values(), largeLeaderId)).isEqualTo(expectedCount);
   }
 
   @Test
@@ -371,6 +434,19 @@ class LoadPlacementTest extends ModelCluster {
     foundCluster(nodeCount, shardCount);
     runCluster(120);
     assertThat(createView().isBalanced()).isTrue();
+  }
+
+  private void startRestartedNodeWithOneShard() {
+    startCluster(3, 6);
+    deadIds.add(2);
+    runCluster(30);
+    deadIds.clear();
+    histories.remove(2);
+    slowdowns.put(2, 3.0);
+    while (!createView().findShardLeaderIds().contains(2)) {
+      runCluster(1);
+    }
+    runCluster(2);
   }
 
   /** Returns the leader of the shard that is twice as large as the other two. */

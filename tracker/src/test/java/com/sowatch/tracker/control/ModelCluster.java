@@ -127,7 +127,7 @@ abstract class ModelCluster {
               hasSamples ? createSamples() : List.of(),
               loads.getOrDefault(
                   node.id(),
-                  new NodeLoad(List.of(new ThreadLoad(0, exchangeRates)), List.of(), 0, 0)),
+                  new NodeLoad(List.of(new ThreadLoad(0, exchangeRates)), List.of(), 0, 0, false)),
               clientContacts.getOrDefault(node.id(), IsolationDetector.ClientContact.UNKNOWN),
               failedDiskIds.contains(node.id()),
               staleCopyIds.contains(node.id()),
