@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Chooses the new leaders of a stopping node's groups. The others have the least capacity to spare
@@ -35,6 +36,7 @@ final class HandoverPlanner {
     for (Placement shard : shards) {
       double rate = view.getWeight(shard);
       int successorId = view.layout().getSuccessorId(view.layout().groups().indexOf(shard));
+      int fallbackId = Objects.requireNonNull(transfers.get(shard));
       int targetId =
           view.findTargetIds(shard).stream()
               .filter(id -> id != nodeId)
@@ -42,7 +44,7 @@ final class HandoverPlanner {
                   Comparator.comparingDouble(id ->
                       ratesByNodeId.getOrDefault(id, 0.0)
                           - (id == successorId ? SUCCESSOR_BONUS * rate : 0)))
-              .orElse(transfers.get(shard));
+              .orElse(fallbackId);
       transfers.put(shard, targetId);
       ratesByNodeId.merge(targetId, rate, Double::sum);
     }
