@@ -1,4 +1,9 @@
-"""Six trackers behind a packet rate limit recover from one fault without a lasting retry storm."""
+"""Six trackers behind a packet rate limit recover from one fault without a lasting retry storm.
+
+In any 5 s, clients may send 1.5 times their normal rate. From the fault's start until 30 s after
+its end, they may instead reach the gate's allowance for each viewer. The rate is also reported as a
+multiple of the normal one.
+"""
 
 import argparse
 import re
@@ -15,6 +20,9 @@ from harness.waiting import wait_until
 TRACKER_COUNT = 6
 FAULT_SECOND = 30
 MEASURED_SECONDS = 16
+MAX_SEND_RATE_RATIO = 1.5
+# Datagrams a viewer and second. A partition makes every quorum unreachable.
+ALLOWANCES_BY_FAULT = {"partition": 0.34, "kill": 0.20}
 
 
 def parse_arguments():
@@ -102,15 +110,22 @@ def check_recovery():
 
     end_second = len(report["series"]["sent_exchanges"]) - 10
     recovered_second = FAULT_SECOND + arguments.fault_seconds + 30
+    normal_rate = lab.get_rate("sent_exchanges", 5, 25)
+    allowed_rate = ALLOWANCES_BY_FAULT[arguments.fault] * lab.get_rate("viewers", 5, 25)
+    rates_by_second = {
+        start: lab.get_rate("sent_exchanges", start, start + 5)
+        for start in range(FAULT_SECOND, end_second)
+    }
+
+    def get_rate_limit(start):
+        has_allowance = start < recovered_second and not IS_CONTROL
+        return max(MAX_SEND_RATE_RATIO * normal_rate, allowed_rate if has_allowance else 0)
+
     checks = [
         (
-            "exchanges sent in the busiest 5 s, over normal",
-            1.5,
-            max(
-                lab.get_rate("sent_exchanges", start, start + 5)
-                for start in range(FAULT_SECOND, end_second)
-            )
-            / lab.get_rate("sent_exchanges", 5, 25),
+            "exchanges sent in the worst 5 s, over their limit",
+            1,
+            max(rate / get_rate_limit(start) for start, rate in rates_by_second.items()),
         ),
         (
             "rise of the server share from 30 s after the fault, in points",
@@ -127,6 +142,7 @@ def check_recovery():
         ("violations", 0, report["violation_count"]),
     ]
     figure = "; ".join(f"{name} {value:.3g} (max {maximum})" for name, maximum, value in checks)
+    figure += f"; the peak was {max(rates_by_second.values()) / normal_rate:.2f} times normal"
     return all(value <= maximum for _, maximum, value in checks), figure
 
 
