@@ -41,4 +41,5 @@ In the logs, most of the rest follows the leader's death: sources return to its 
 | A server's lease is given up after it has replaced a corrupt piece | The second and third viewers stay on that server | With both parts the demo gave 51% (one run). The first viewer also gave up its lease and fetched later, so nobody could follow it |
 
 **Tests.** `CloseFollowerTest.followerGetsMostPiecesFromAViewerTwoSecondsAhead` failed before the fix. `followerLeavesItsServerForAViewerTwoSecondsAhead` was an expected failure. It has passed since about when viewers began to wait for hints; the commit was not isolated, and it asks for only one piece from the peer.
-The demo with its first timing then gave 63 and 57%, as before, against the first release's 81%. So the bug stays open, with the demo as its reproduction.
+The demo with its first timing then gave 63 and 57%, as before, against the first release's 81%. So the bug stays open.
+`followerOnAServerGetsMostPiecesFromAViewerTwoSecondsAhead` is its expected failure: such a follower gets 4 of 10 pieces from the peer, where the test expects more than 5.

@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Title;
+import com.sowatch.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** The demo's first two viewers, with its original timing: joins 2 s apart, and no lead. */
@@ -23,6 +24,12 @@ class CloseFollowerTest extends ClusterFixture {
   @Test
   void followerLeavesItsServerForAViewerTwoSecondsAhead() {
     assertThat(countPeerPieces(2_000, false)).isPositive();
+  }
+
+  @Test
+  @ExpectedFailure("K30")
+  void followerOnAServerGetsMostPiecesFromAViewerTwoSecondsAhead() {
+    assertThat(countPeerPieces(2_000, false)).isGreaterThan(DEMO_TITLE.getPieceCount() / 2);
   }
 
   private long countPeerPieces(int leadMs, boolean isLeaderFreeAtJoin) {
