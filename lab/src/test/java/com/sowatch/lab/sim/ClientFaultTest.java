@@ -12,6 +12,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,8 +23,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A fault must do harm while it lasts, or the schedules that draw it would prove nothing. */
 class ClientFaultTest {
   private static final int FAULT_SECOND = 30;
+  private static final int SEED_COUNT = 3;
 
-  @TempDir Path directory;
+  @TempDir static Path directory;
+  private static List<Measurements> faultFreeRuns;
+
+  @BeforeAll
+  static void runWithoutFaults() throws IOException {
+    faultFreeRuns = runTimeline("[]");
+  }
 
   @ParameterizedTest
   @ValueSource(
@@ -34,15 +44,15 @@ class ClientFaultTest {
         "partition_servers_from_isp, isp: 0, duration: 20s"
       })
   void faultTakesEffectAndDeliveryRecovers(String event) throws IOException {
-    Measurements expected = runTimeline("[]");
+    List<Measurements> runs = runTimeline("[{at: %ds, event: %s}]".formatted(FAULT_SECOND, event));
 
-    Measurements actual = runTimeline("[{at: %ds, event: %s}]".formatted(FAULT_SECOND, event));
-
+    Measurements actual = runs.getFirst();
+    Measurements expected = faultFreeRuns.getFirst();
     assertThat(countFailedTransfers(actual, 5))
         .isGreaterThan(1.5 * countFailedTransfers(expected, 5));
     assertThat(countFailedTransfers(actual, 20))
         .isGreaterThan(1.2 * countFailedTransfers(expected, 20));
-    assertRecovery(actual, expected);
+    assertRecovery(runs);
   }
 
   /** Shards ignore most replays, so {@code DatagramReplayerTest} shows that they are sent. */
@@ -50,14 +60,21 @@ class ClientFaultTest {
   void deliveryOutlastsReplays() throws IOException {
     assertRecovery(
         runTimeline(
-            "[{at: 30s, event: replay_datagrams, share: 1, duration: 20s, max_delay: 60s}]"),
-        runTimeline("[]"));
+            "[{at: 30s, event: replay_datagrams, share: 1, duration: 20s, max_delay: 60s}]"));
   }
 
-  private static void assertRecovery(Measurements actual, Measurements expected) {
-    assertThat(actual.getViolationExamples()).isEmpty();
-    assertThat(getFinalPeerShare(actual)).isCloseTo(getFinalPeerShare(expected), within(0.1));
-    assertThat(sumSeconds(actual, Metric.DIRECT_PIECES, 120, 150)).isLessThan(10);
+  /**
+   * Lost datagrams alone send a run's viewers to servers in bursts, so the limit is on the mean.
+   */
+  private static void assertRecovery(List<Measurements> runs) {
+    double directCount = 0;
+    for (int i = 0; i < SEED_COUNT; i++) {
+      assertThat(runs.get(i).getViolationExamples()).isEmpty();
+      assertThat(getFinalPeerShare(runs.get(i)))
+          .isCloseTo(getFinalPeerShare(faultFreeRuns.get(i)), within(0.1));
+      directCount += sumSeconds(runs.get(i), Metric.DIRECT_PIECES, 120, 150);
+    }
+    assertThat(directCount / SEED_COUNT).isLessThan(10);
   }
 
   private static double countFailedTransfers(Measurements measurements, int seconds) {
@@ -65,7 +82,8 @@ class ClientFaultTest {
         measurements, Metric.INCOMPLETE_TRANSFERS, FAULT_SECOND, FAULT_SECOND + seconds);
   }
 
-  private Measurements runTimeline(String timeline) throws IOException {
+  /** Returns a run for each seed from 1 on. */
+  private static List<Measurements> runTimeline(String timeline) throws IOException {
     String text =
         """
         extends: %s
@@ -76,8 +94,11 @@ class ClientFaultTest {
             .formatted(Path.of("../scenarios/fault-base.yaml").toAbsolutePath(), timeline);
     var scenario =
         ScenarioLoader.loadScenario(Files.writeString(directory.resolve("test.yaml"), text));
-    return Simulation.run(World.createWorld(scenario, 1), Policy.SOWATCH, 0, 1, _ -> {})
-        .measurements();
+    return IntStream.rangeClosed(1, SEED_COUNT)
+        .mapToObj(seed ->
+            Simulation.run(World.createWorld(scenario, seed), Policy.SOWATCH, 0, 1, _ -> {})
+                .measurements())
+        .toList();
   }
 
   private static double getFinalPeerShare(Measurements measurements) {
