@@ -18,6 +18,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Slots: the source owns them, and lends them to shards as budgets](slots.md)
 - [Slots that another shard needs](slots-across-shards.md)
 - [Slot prices, in place of one owner for a peer's slots](slot-prices.md)
+- [Slot time for a lease that is too small, and retention by bitrate](slot-shortfalls.md)
 - [Erasure-coded caches](coded-caches.md)
 - [What a cache keeps](retention.md)
 - [Cached titles without a heartbeat each](dormant-peers.md)

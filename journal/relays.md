@@ -28,7 +28,7 @@ A relay offers as many concurrent transfers as its fastest download leaves beyon
 Peers with eight slots have a third of all uplink and often a small downlink, so any upload closed them as relays.
 
 ## Failures
-A viewer cannot tell a dead relay from a dead source, and TLS turns altered bytes into a closed connection. So neither is accused: the viewer avoids the relay for 30 s, and the source after a second relay.
+A viewer cannot tell a dead relay from a dead source, and TLS turns altered bytes into a closed connection. So neither is accused: the viewer avoids the relay for 30 s, and the source after a second relay ([later a third](slot-shortfalls.md)).
 Otherwise the nearest-first search would keep offering a broken relay, which is always idle. Four viewers' failures in a row therefore suspend it, as a relay only. Deadlines need nothing new, since a relayed source is watched like any other.
 
 ## The search

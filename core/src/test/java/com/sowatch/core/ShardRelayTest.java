@@ -2,6 +2,7 @@ package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Capabilities;
@@ -192,6 +193,29 @@ class ShardRelayTest {
   }
 
   @Test
+  void relayIsAskedForMoreSlotTimeUntilItCarriesEveryPiece() {
+    ScriptedClient relay = addRelay(1, 0);
+    relay.relaySlotCount = 1;
+    relay.extraCells = new LeaseWindow(10, 15).getCells();
+    relay.sendHeartbeat();
+    ScriptedClient viewer = addViewer();
+    viewer.cadence = CADENCE;
+    assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.JOIN, 5)))
+        .containsExactly(holder.peerId, server.peerId);
+
+    assertThat(getDemandWeight(relay)).isGreaterThan(Acknowledgement.SAME_ISP_WEIGHT);
+
+    relay.extraCells = new LeaseWindow(60, 29).getCells();
+    relay.sendHeartbeat();
+    for (int piece = 5; piece < 8; piece++) {
+      assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.REFRESH, piece)))
+          .containsExactly(holder.peerId);
+      fixture.advanceTime(8_000);
+    }
+    assertThat(getDemandWeight(relay)).isOne();
+  }
+
+  @Test
   void silentRelayIsNotRenewed() {
     ScriptedClient relay = addRelay(1, 1);
     ScriptedClient viewer = addViewer();
@@ -298,6 +322,10 @@ class ShardRelayTest {
 
   private static Assignment requestAssignment(ScriptedClient viewer) {
     return viewer.requestList(Purpose.JOIN, 5).list().assignments().getFirst();
+  }
+
+  private static int getDemandWeight(ScriptedClient source) {
+    return source.sendHeartbeat().acknowledgement().demandWeight();
   }
 
   private static int countLeases(ScriptedClient source) {

@@ -2,6 +2,7 @@ package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Holding;
@@ -159,6 +160,22 @@ class ShardWindowTest {
     fixture.electLeader();
     assertThat(peer.sendHeartbeat().acknowledgement().getLeasedTime())
         .isEqualTo(SlotTime.of(0, cells));
+  }
+
+  @Test
+  void nearPeerThatCarriesTooFewPiecesOutbidsItsOtherShards() {
+    ScriptedClient peer = fixture.addPeer(0, 0, 0, 400);
+    peer.extraCells = new LeaseWindow(60, 15).getCells();
+    setSlotRate(peer, 10_000);
+    setSlotRate(fixture.addServer(0, 5), 10_000);
+    addViewer(4_000, 0).requestList(Purpose.JOIN, 5);
+    // The title's record of shortages keeps only the latest viewers.
+    for (int i = 0; i < 10; i++) {
+      addViewer(4_000, 0).requestList(Purpose.JOIN, 500);
+    }
+
+    assertThat(peer.sendHeartbeat().acknowledgement().demandWeight())
+        .isGreaterThan(Acknowledgement.SAME_ISP_WEIGHT);
   }
 
   @Test

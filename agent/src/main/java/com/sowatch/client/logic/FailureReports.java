@@ -16,6 +16,9 @@ final class FailureReports {
 
   private static final int MAX_CARRIED_COUNT = 3;
 
+  /** A circuit also fails by either hop's pair of routers, so two failures are common. */
+  private static final int MAX_FAILED_RELAY_COUNT = 3;
+
   private record PendingFailure(int shardId, SourceFailure failure, long timeMs) {}
 
   private final List<PendingFailure> failures = new ArrayList<>(0);
@@ -23,9 +26,10 @@ final class FailureReports {
   /** The latest peers to which no path has opened. */
   private final List<PendingFailure> failedPairs = new ArrayList<>(0);
 
-  // The latest relayed path that failed.
+  // The latest relayed path that failed, and the relays through which its source has in a row.
   private long failedRelayedSourceId = Long.MIN_VALUE;
   private long failedRelayId = Long.MIN_VALUE;
+  private int failedRelayCount;
 
   void addFailure(int shardId, long sourceId, FailureKind failure, long nowMs) {
     var pending = new PendingFailure(shardId, new SourceFailure(sourceId, failure), nowMs);
@@ -54,11 +58,13 @@ final class FailureReports {
 
   /**
    * Nothing shows whether the relay or the source has failed, so neither is accused. The viewer
-   * avoids the relay, and the source too once it has failed behind two.
+   * avoids the relay, and the source too once it has failed behind three.
    */
   void addCircuitFailure(int shardId, long sourceId, Relay relay, long nowMs) {
     addFailure(shardId, relay.relayId(), FailureKind.SUSPECTED, nowMs);
-    if (sourceId == failedRelayedSourceId && relay.relayId() != failedRelayId) {
+    if (sourceId != failedRelayedSourceId) {
+      failedRelayCount = 1;
+    } else if (relay.relayId() != failedRelayId && ++failedRelayCount >= MAX_FAILED_RELAY_COUNT) {
       addFailure(shardId, sourceId, FailureKind.SUSPECTED, nowMs);
     }
     failedRelayedSourceId = sourceId;

@@ -41,6 +41,13 @@ public final class PieceFetcher extends Fetcher {
     runner = new TransferRunner(link, selector, directServers, usage, viewing, environment);
   }
 
+  /** Returns the slots that a viewer needs to play {@code title} by the clock. */
+  public static int countSlots(Title title, long slotBitsPerSecond) {
+    return JobQueue.countSlots(
+        new LinkEstimator(slotBitsPerSecond).getSlotTimeMs(title.pieceBytes()),
+        title.pieceDurationMs());
+  }
+
   /** Sets the servers for the direct path, best first. */
   public void setDirectServers(List<ServerAddress> servers) {
     setDirectSources(servers, 0);

@@ -40,6 +40,9 @@ public final class Assigner {
   /** How much better a new source must score between two refreshes, where it costs a list. */
   private static final float UPGRADE_MARGIN = 0.4f;
 
+  /** Until the viewer has had its next refresh. */
+  private static final int SHORTFALL_MS = Timing.REFRESH_MS + 2_000;
+
   private final Members members;
   private final Sessions sessions;
   private final Holdings holdings;
@@ -150,6 +153,7 @@ public final class Assigner {
     }
     if (!demand.isUrgent()) {
       recordShortage(viewer, demand, swarm, selected, nowMs);
+      recordShortfall(selected, nowMs);
     }
     if (!selected.isEmpty()) {
       selector.selectBridges();
@@ -282,6 +286,27 @@ public final class Assigner {
       ranker.recordShortage(true);
     } else if (ranker.scoreSource(source) > Ranker.COSTLY_SCORE) {
       ranker.recordShortage(false);
+    }
+  }
+
+  /**
+   * If a costly source carries a part of the playback, makes the near sources and their relays
+   * bring idle slot time from their other shards. See journal/slot-shortfalls.md.
+   */
+  private void recordShortfall(IntArrayList selected, long nowMs) {
+    boolean hasCostlySource = false;
+    for (int i = 0; i < selected.size() && selected.size() > 1; i++) {
+      hasCostlySource |= findCostTier(selected.getInt(i)) > 0;
+    }
+    for (int i = 0; i < selected.size() && hasCostlySource; i++) {
+      int lease = selected.getInt(i);
+      if (findCostTier(lease) == 0) {
+        supplies.setShortfallUntilMs(leases.getSource(lease), nowMs + SHORTFALL_MS);
+        int relay = leases.findRelay(lease);
+        if (relay != NONE) {
+          supplies.setShortfallUntilMs(relay, nowMs + SHORTFALL_MS);
+        }
+      }
     }
   }
 

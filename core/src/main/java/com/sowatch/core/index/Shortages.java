@@ -17,6 +17,9 @@ final class Shortages {
   /** The slot would replace a server. */
   private static final int SERVER_WEIGHT = 16;
 
+  /** The slot would widen a lease in the peer's ISP, which needs no new path. */
+  static final int SHORTFALL_WEIGHT = 4 * SAME_ISP_WEIGHT;
+
   private static final int CAPACITY = 8;
 
   /** Until the viewer has had its next exchange. */

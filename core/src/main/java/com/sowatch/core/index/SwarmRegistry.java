@@ -256,6 +256,9 @@ public final class SwarmRegistry {
    * Returns what one more slot of {@code peer} would gain for the viewers that recently lacked one.
    */
   public int findDemandWeight(int peer, long nowMs) {
+    if (supplies.hasShortfall(peer, nowMs)) {
+      return Shortages.SHORTFALL_WEIGHT;
+    }
     int weight = Shortages.IDLE_WEIGHT;
     for (int i = 0; i < holdings.getRangeCount(peer); i++) {
       long range = holdings.getRange(peer, i);

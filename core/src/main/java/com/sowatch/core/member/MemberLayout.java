@@ -20,7 +20,7 @@ public final class MemberLayout {
   public static final RowLayout.Segment REPUTATIONS = ROW.addSegment(1);
   public static final RowLayout.Segment CLAIMS = ROW.addSegment(2);
   public static final RowLayout.Segment SERVER_INDEX = ROW.addSegment(1);
-  public static final RowLayout.Segment SUPPLIES = ROW.addSegment(9);
+  public static final RowLayout.Segment SUPPLIES = ROW.addSegment(10);
   public static final RowLayout.Segment SLOT_ACCOUNTS = ROW.addSegment(11);
   public static final RowLayout.Segment SWARM_REGISTRY = ROW.addSegment(4);
   public static final RowLayout.Segment HOLDINGS = ROW.addSegment(6);

@@ -26,6 +26,7 @@ public final class Supplies {
   private static final TimeColumn HEARTBEAT_DUE_MS = SEGMENT.addTime();
   private static final TimeColumn OVERDUE_MS = SEGMENT.addTime();
   private static final TimeColumn FOLLOWED_UNTIL_MS = SEGMENT.addTime();
+  private static final TimeColumn SHORTFALL_UNTIL_MS = SEGMENT.addTime();
   private static final LongColumn CLOCK_OFFSET_MS = SEGMENT.addLong();
   private static final IntColumn SLOT_KILOBITS_PER_SECOND = SEGMENT.addInt(32);
   private static final IntColumn PORT = SEGMENT.addInt(16);
@@ -114,6 +115,15 @@ public final class Supplies {
 
   public void setNeededInIsp(int peer, boolean isNeeded) {
     rows.set(peer, IS_NEEDED_IN_ISP, isNeeded);
+  }
+
+  /** Returns whether a near viewer's lease on {@code peer} leaves pieces to a costly source. */
+  public boolean hasShortfall(int peer, long nowMs) {
+    return nowMs < rows.get(peer, SHORTFALL_UNTIL_MS);
+  }
+
+  public void setShortfallUntilMs(int peer, long timeMs) {
+    rows.set(peer, SHORTFALL_UNTIL_MS, timeMs);
   }
 
   /** Returns whether a viewer of this shard or of another waits for the peer's slots. */

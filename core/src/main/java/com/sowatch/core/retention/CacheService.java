@@ -72,6 +72,7 @@ public final class CacheService {
   /** The pieces of the fetched title since the last count. */
   private static final IntColumn FETCH_COUNT = SEGMENT.addInt(9);
 
+  private static final FlagColumn IS_MULTI_SLOT = SEGMENT.addFlag();
   private static final FlagColumn IS_EXPIRY_SCHEDULED = SEGMENT.addFlag();
   private static final FlagColumn HAS_COPY_ORDER = SEGMENT.addFlag();
 
@@ -225,6 +226,7 @@ public final class CacheService {
       playbacks.setFetchedTitleId(
           viewer, exchange.isCopier() ? Members.NO_TITLE : demand.titleId());
       playbacks.setFetchedPiece(viewer, demand.firstPiece());
+      rows.set(viewer, IS_MULTI_SLOT, demand.slotCount() > 1);
     }
     if (isCacheOnly) {
       dormant.removePeer(viewer);
@@ -382,6 +384,9 @@ public final class CacheService {
     int fetchCount = rows.get(viewer, FETCH_COUNT);
     if (fetchCount > 0 && titleId != Members.NO_TITLE) {
       counts.addFetches(titleId, ispId, reachability.needsOpenSource(), fetchCount, nowMs);
+      if (rows.get(viewer, IS_MULTI_SLOT)) {
+        counts.addMultiSlotFetches(titleId, fetchCount, nowMs);
+      }
     }
     rows.set(viewer, FETCH_COUNT, 0);
     int rangeCount = isCountable(viewer) ? holdings.getRangeCount(viewer) : 0;

@@ -28,13 +28,19 @@ final class CopyCounts {
 
   private static final Tally EMPTY = new Tally();
   private static final TitleTallies NO_TITLE =
-      new TitleTallies(-1, EMPTY, new Int2ObjectHashMap<>());
+      new TitleTallies(-1, EMPTY, new FetchCounter(), new Int2ObjectHashMap<>());
 
-  private record TitleTallies(int titleId, Tally total, Int2ObjectHashMap<Tally> byIspId) {}
+  private record TitleTallies(
+      int titleId, Tally total, FetchCounter multiSlotFetches, Int2ObjectHashMap<Tally> byIspId) {}
 
   /** The inputs of {@link RetentionModel} for the blocks of one title in one ISP. */
   record Estimate(
-      Tally isp, Tally total, double ispFetchRate, double totalFetchRate, double restrictedShare) {
+      Tally isp,
+      Tally total,
+      double ispFetchRate,
+      double totalFetchRate,
+      double restrictedShare,
+      boolean isMultiSlot) {
     /**
      * Discounts the value by the copies that the ISP usually has. Where those are many, a block
      * that has few now will have more before its holders leave.
@@ -58,7 +64,7 @@ final class CopyCounts {
               total.getCopyCount(block) - ownCount,
               total.getOpenCopyCount(block) - ownOpenCount);
       return RetentionModel.computeValue(
-          ispFetchRate, totalFetchRate, others, isOpen ? restrictedShare : 0);
+          ispFetchRate, totalFetchRate, others, isOpen ? restrictedShare : 0, isMultiSlot);
     }
   }
 
@@ -98,6 +104,14 @@ final class CopyCounts {
     }
   }
 
+  /** Notes that a viewer with several slots made {@code pieceCount} of the added fetches. */
+  void addMultiSlotFetches(int titleId, int pieceCount, long nowMs) {
+    TitleTallies title = titles.get(titleId);
+    if (title != null) {
+      title.multiSlotFetches.addFetches(pieceCount, nowMs);
+    }
+  }
+
   Estimate estimateDemand(int titleId, int ispId, long nowMs) {
     TitleTallies title = titles.getOrDefault(titleId, NO_TITLE);
     Tally isp = title.byIspId.getOrDefault(ispId, EMPTY);
@@ -118,7 +132,8 @@ final class CopyCounts {
         title.total,
         totalRate * Math.min(1, ispShare * ispBias),
         totalRate,
-        restrictedFetches.getCount(nowMs) / allCount);
+        restrictedFetches.getCount(nowMs) / allCount,
+        2 * title.multiSlotFetches.getCount(nowMs) > titleCount);
   }
 
   /** Drops what is no longer held or fetched of a few more titles. */
@@ -197,7 +212,8 @@ final class CopyCounts {
   private TitleTallies getOrAddTitle(int titleId) {
     TitleTallies title = titles.get(titleId);
     if (title == null) {
-      title = new TitleTallies(titleId, createTally(), new Int2ObjectHashMap<>());
+      title =
+          new TitleTallies(titleId, createTally(), new FetchCounter(), new Int2ObjectHashMap<>());
       titles.put(titleId, title);
       sweepQueue.add(title);
     }

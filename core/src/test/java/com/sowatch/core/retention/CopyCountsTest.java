@@ -91,6 +91,21 @@ class CopyCountsTest {
   }
 
   @Test
+  void furtherCopyIsWorthMoreIfMostFetchesNeedSeveralSlots() {
+    for (int titleId = 1; titleId <= 2; titleId++) {
+      addHolder(titleId, FIRST_ISP);
+      addHolder(titleId, FIRST_ISP);
+      counts.addFetches(titleId, FIRST_ISP, false, 1_000, HOUR_MS);
+    }
+    counts.addMultiSlotFetches(2, 400, HOUR_MS);
+    assertThat(computeValue(2, FIRST_ISP)).isEqualTo(computeValue(1, FIRST_ISP));
+
+    counts.addMultiSlotFetches(2, 400, HOUR_MS);
+    assertThat(computeValue(2, FIRST_ISP) - computeValue(1, FIRST_ISP))
+        .isGreaterThan(RetentionValue.STEPS_PER_DOUBLING / 2);
+  }
+
+  @Test
   void regionalTitleIsValuedWhereItIsWatched() {
     IntStream.range(0, 20).forEach(_ -> addHolder(1, THIRD_ISP));
     counts.addFetches(1, FIRST_ISP, false, 100_000, HOUR_MS);

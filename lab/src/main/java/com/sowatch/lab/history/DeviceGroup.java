@@ -5,6 +5,7 @@ import com.sowatch.lab.workload.Session;
 import com.sowatch.lab.workload.World;
 import com.sowatch.launcher.RouterKind;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
@@ -31,7 +32,7 @@ final class DeviceGroup {
 
   /** The knowledge of all ISPs, as of the previous step. Only the steps' coordinator changes it. */
   @SuppressWarnings("ArrayRecordComponent") // Shared on purpose, and never compared.
-  record Totals(CopyCounts copies, double[] fetchRates) {}
+  record Totals(CopyCounts copies, double[] fetchRates, BitSet multiSlotTitleIds) {}
 
   private record OnlineDevice(Device device, Session session) {}
 
@@ -60,7 +61,8 @@ final class DeviceGroup {
               CopyCounts.getOpenCount(local),
               CopyCounts.getCount(total),
               CopyCounts.getOpenCount(total)),
-          restrictedShare);
+          restrictedShare,
+          totals.multiSlotTitleIds().get(titleId));
     }
 
     @Override

@@ -1,12 +1,14 @@
 package com.sowatch.lab.history;
 
 import com.google.common.collect.MapMaker;
+import com.sowatch.client.logic.PieceFetcher;
 import com.sowatch.lab.workload.Devices;
 import com.sowatch.lab.workload.Session;
 import com.sowatch.lab.workload.ViewerProfile;
 import com.sowatch.lab.workload.World;
 import com.sowatch.launcher.RouterKind;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
@@ -57,7 +59,9 @@ public final class GuidedHistory implements CacheHistory {
     unguidedHistory = TitleValueHistory.createOldestFirst(world);
     totals =
         new DeviceGroup.Totals(
-            new CopyCounts(world), new double[world.scenario().catalogue().titles()]);
+            new CopyCounts(world),
+            new double[world.scenario().catalogue().titles()],
+            findMultiSlotTitles(world));
     uploaders = new DeviceGroup.Device[world.devices().getCount()];
     createGroups();
     try (var pool = new ForkJoinPool()) {
@@ -88,6 +92,15 @@ public final class GuidedHistory implements CacheHistory {
     return new MissShares(
         groups.stream().mapToLong(group -> group.localMissCount).sum() / sampleCount,
         groups.stream().mapToLong(group -> group.globalMissCount).sum() / sampleCount);
+  }
+
+  private static BitSet findMultiSlotTitles(World world) {
+    long slotBitsPerSecond = Math.round(world.scenario().viewers().slotMbit() * 1e6);
+    var titleIds = new BitSet();
+    IntStream.range(0, world.scenario().catalogue().titles())
+        .filter(id -> PieceFetcher.countSlots(world.titles().getTitle(id), slotBitsPerSecond) > 1)
+        .forEach(titleIds::set);
+    return titleIds;
   }
 
   private void createGroups() {
