@@ -9,9 +9,12 @@ import com.sowatch.lab.check.Promise;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
 import com.sowatch.lab.workload.World;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +38,11 @@ class NatSimulationTest {
 
   private static final String HOMES_MIX =
       "open: 0.1, independent_mapping: 0.72, dependent_mapping: 0.15, udp_blocked: 0.03";
+
+  private static final int BROWSER_COUNT = 1_000;
+
+  /** The gate's allowance while viewers reach no quorum. */
+  private static final double MAX_OUTAGE_SEND_RATE = 0.34;
 
   @TempDir Path directory;
 
@@ -153,6 +161,10 @@ class NatSimulationTest {
   private Measurements runScenario(Policy policy, String mix, String overrides) throws IOException {
     String text =
         SCENARIO.formatted(Path.of("../scenarios/steady.yaml").toAbsolutePath(), mix, overrides);
+    return runScenario(policy, text);
+  }
+
+  private Measurements runScenario(Policy policy, String text) throws IOException {
     Scenario scenario =
         ScenarioLoader.loadScenario(Files.writeString(directory.resolve("test.yaml"), text));
     return Simulation.run(World.createWorld(scenario, 1), policy, 0.1, 1, _ -> {}).measurements();
@@ -168,5 +180,60 @@ class NatSimulationTest {
     assertThat(measurements.getTotal(Metric.FAILED_PATHS))
         .isLessThan(measurements.getTotal(Metric.PATHS) / 10);
     assertPlaysWithoutFault(measurements);
+  }
+
+  /** A surviving gateway paces its handshakes, which spreads the return. */
+  @Test
+  void browsersReturnFromADeadGatewayWithinTheSendRate() throws IOException {
+    Measurements measurements = runBrowserOutage(0.5, "30s");
+
+    assertPlaysWithoutFault(measurements);
+    assertThat(computePeakSendRate(measurements)).isLessThan(MAX_OUTAGE_SEND_RATE);
+  }
+
+  @Test
+  void browsersThatReturnAtOnceHaveNoLatePiece() throws IOException {
+    assertPlaysWithoutFault(runBrowserOutage(1, "0s"));
+  }
+
+  @ExpectedFailure("browser-return")
+  @Test
+  void browsersThatReturnAtOnceStayWithinTheSendRate() throws IOException {
+    assertThat(computePeakSendRate(runBrowserOutage(1, "0s"))).isLessThan(MAX_OUTAGE_SEND_RATE);
+  }
+
+  /**
+   * That {@code share} of the browsers reaches no tracker for 30 s, from a time within {@code
+   * spread}.
+   */
+  private Measurements runBrowserOutage(double share, String spread) throws IOException {
+    String text =
+        """
+        extends: %s
+        warm_up: 60s
+        duration: 100s
+        network: {isps: 2, groups: 4}
+        catalogue: {titles: 4, ranks_per_title: 1}
+        servers: {classes: {standard: {clusters: 4}}}
+        viewers: {count: %d}
+        timeline:
+          - {at: 10s, event: partition_viewers, select: {share: %s}, over: %s, duration: 30s, from: [trackers]}
+        """
+            .formatted(
+                Path.of("../scenarios/web-gateway-failure.yaml").toAbsolutePath(),
+                BROWSER_COUNT,
+                share,
+                spread);
+    return runScenario(Policy.SOWATCH, text);
+  }
+
+  /** Returns the datagrams for each browser and second in the busiest 5 s. */
+  private static double computePeakSendRate(Measurements measurements) {
+    long[] counts = measurements.getSeries(Metric.RESIDENT_EXCHANGES);
+    return IntStream.rangeClosed(0, counts.length - 5)
+            .mapToLong(start -> Arrays.stream(counts, start, start + 5).sum())
+            .max()
+            .orElseThrow()
+        / (5.0 * BROWSER_COUNT);
   }
 }
