@@ -163,6 +163,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
 - [restarted-snapshot: a slow follower's snapshot downloads never finish under overload](bugs/restarted-snapshot.md)
 - [blocked-port: a local cluster can listen on a port that browsers refuse](bugs/blocked-port.md)
+- [browser-return: browsers that regain the trackers at the same moment exceed the send rate](bugs/browser-return.md)
 - [K12: a restart beside a dead voter stops the group](bugs/K12.md)
 - [K13: a death after a fencing stops the group](bugs/K13.md)
 - [K15: an overload outlasts the faults of some loaded schedules](bugs/K15.md)

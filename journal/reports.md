@@ -28,14 +28,33 @@ The options that lost were rejected by reasoning, and not built.
 
 A title that stays open while paused lowers the rebuffering share.
 
-## Results
-Agreement within 1% through a failover is not shown yet. There was one run: `steady` in `cluster` mode at scale 0.002, with 4,002 viewers, three real trackers and a real Prometheus on two busy cores. Scrapes were 5 s apart. The busiest tracker was killed at 70 s, and returned at 130 s. The run is void, since its generator lagged by up to 27 s.
+## Through a failover
+`tracker-failure.yaml` in `cluster` mode at scale 0.002: 4,000 modelled viewers, three real trackers, a real Prometheus, and `report savings` for the same wall-clock period as the lab's series.
+The busiest tracker is killed at 60 s and returns empty at 180 s; another is paused at 240 s for 30 s. Each interval had one run, and both met the gate. The periods were chosen beforehand.
 
-| Scored seconds | Reported bytes against the lab's | |
-|---|---|---|
-| 10 to 220 | +9% to +11%, by the delay allowed for reports | Both these and the trackers' older counters show a burst in the first 50 s, probably the generator catching up |
-| 50 to 230, chosen after seeing that | -1.6%: 334.2 of 339.7 GB | About 4 GB are missing in the 10 s of the kill. A longer period dilutes that, and a longer scrape interval adds to it |
+| Scrapes | Scored seconds | The lab's GB | Reported: all; peers'; servers' | Stated bound of duplicates |
+|---|---|---|---|---|
+| 15 s | 30 to 690 | 1,204 | -0.75%; -1.00%; -0.53% | 34.8 GB |
+| 15 s | 30 to 330 | 552 | **-1.37%**; -1.85%; -0.95% | 34.4 GB |
+| 15 s | 330 to 690, without faults | 653 | -0.22%; -0.28%; -0.18% | 0.36 GB |
+| 5 s | 30 to 330 | 556 | -0.26%; -0.22%; -0.30% | 33.3 GB |
+| 5 s | 30 to 150, only the kill | 228 | -0.30%; -0.55%; -0.07% | 11.6 GB |
 
-The report named the gap. Closing it needs counts that survive a tracker, such as in the shard's log.
+The miss of 1% was the killed tracker's counts since its last scrape, so `prometheus.yaml` now scrapes trackers every 5 s. How much a kill loses depends on its time within the interval.
+By calculation it is at most 0.7% of 5 minutes for a tracker with 42% of the viewers. Counts in the shard's log would close that gap, for a record at each heartbeat. The report named both gaps.
 
-The counters of one report and one delivery took 45 to 50 ns in a warm loop, with 90 ISPs and 40,000 titles, against 7.5 to 9 µs for an exchange in a shard. Decoding and decrypting 40 more bytes, cache misses and scrapes were not measured. `tools/benchmark-shard` replays without an observer, so it would not include the counters.
+The bound of duplicates is 6% of those 5 minutes, while the net error is negative: it also has every planned move of a leader. The cross-ISP share was within 0.4 points of the lab's.
+An earlier run was void, since its generator lagged by 27 s.
+
+## CPU
+| Measurement | Result |
+|---|---|
+| Samples with a `Viewing*` frame, by async-profiler, in three real trackers with one shard of 167,000 viewers, at f9c5b9fa8. It has no scrapes, and not the larger datagram's decryption | 174 of 22,310: 0.8% |
+| Decrypting, decoding and counting an exchange with and without one report and one delivery; 6,000 groups, 40,000 titles, 8 MB written between batches of 32; five rounds | 271 to 427 ns more |
+| A scrape of those counters; choosing the titles, every 30 s | 6 to 7 ms; 3 to 7 ms |
+
+At 400,000 viewers a core, an exchange has 23 µs, so a report takes under 2% of that, and scrapes take 0.2% of a core. No whole cluster was run without reports for comparison.
+
+## Origins in the cross-ISP share
+The share first had only leases' bytes, so a service with only a CDN saw almost 0%, and nothing for its control group. Origins' bytes now count as from another ISP, in the report, the status page and the dashboard.
+A cache of the CDN inside the viewer's ISP is therefore counted wrongly; the viewer does not know its address.

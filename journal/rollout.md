@@ -25,4 +25,7 @@ An operator could turn peers off only for one ISP at a time, and had no control 
 | Bytes of viewers outside the cohort | None before the switch. One piece ended in the 21st second after it |
 | Exchanges for each viewer and second | 0.105 at 5%, 0.14 to 0.18 at 100%, 0.243 in the worst 5 s after the switch |
 
-The lab's gate on the send rate is missed, at 2.3 times: it compares with the rate at 5%. Against the 5 s before the switch, the peak is 1.38 times.
+A rerun at 3f5995fa7 had 1 late piece of 12,277,627, which is 0.00001% against the limit of 0.01%, and 0.0002% in the worst 10 s against 0.5%.
+It had no stall, no violation, and no forbidden peer byte. Peers' GB in each 5 s from the switch were 344, 137, 13, 0.02 and 0.
+
+In both runs the lab's gate on the send rate is missed, at 2.3 times: it compares with the rate at 5%. Against the 5 s before the switch, the peak is 1.38 times.

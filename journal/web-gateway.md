@@ -41,7 +41,16 @@ All 18,000 pages reconnected within 3 s to one cold core. Unpaced, the count of 
 Pacing makes the return 6 to 11 s longer, and keeps the survivor's own pages answered. The return takes about 2.2 s for each 1,000 pages and surviving core, so 60,000 pages need five other cores to return in 30 s.
 
 `web-gateway-failure.yaml` cuts half of the browsers off for 30 s in the simulator. No piece of 1,267,305 was late, and the server share over 4 minutes rose from 17.5% to 20.1%.
-It misses the gate's send rate, with 2.14 against 1.5. The model counts retries that a page without a socket does not send, but nobody has checked that these are the whole excess.
+It misses the gate's send rate, with 2.14 against 1.5, because all return in the same moment: [browser-return](bugs/browser-return.md).
+
+A real gateway admits them over those 30 s. With `over: 30s`, each is still cut off for the whole 30 s, and their return is spread as measured. That also spreads the start, which a death does not. At 3f5995fa7, scale 0.2, one run each:
+
+| Return | Late pieces | Peak send rate over normal | Gate |
+|---|---|---|---|
+| At once, as in the file | 0 of 1,268,127 | 2.08 | Missed |
+| Over 30 s | 0 of 1,268,494 | 1.50 | Met |
+
+In `demo --web`, with a real gateway killed under real Chromiums, none of 52 pieces was late.
 
 ## A mixed audience
 

@@ -1,5 +1,5 @@
 # Half of the browsers reach no tracker for as long as a surviving gateway's handshakes take.
-# Their retries count as sent, and the run misses the gate's send rate. See journal/web-gateway.md.
+# They return at once, so the run misses the gate's send rate. See journal/bugs/browser-return.md.
 extends: homes-browsers.yaml
 name: web-gateway-failure
 network:

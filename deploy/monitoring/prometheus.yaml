@@ -5,6 +5,8 @@ global:
 rule_files: [alerts.yaml]
 scrape_configs:
   - job_name: sowatch-tracker
+    # Savings reports lose a killed tracker's counts since its last scrape.
+    scrape_interval: 5s
     scheme: https
     tls_config: {ca_file: /etc/sowatch/tls.pem}
     static_configs:
