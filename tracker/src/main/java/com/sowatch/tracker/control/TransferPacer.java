@@ -33,6 +33,7 @@ final class TransferPacer {
   /** By group id, the term of the last leader that was seen or that a transfer will produce. */
   private final Map<String, Long> expectedTerms = new HashMap<>();
 
+  private final BusyMoveFilter busyMoves = new BusyMoveFilter();
   private final Map<Integer, Long> crowdEndMsByNodeId = new HashMap<>();
   private Set<Integer> reportingIds = Set.of();
   private long lastChangeMs = Long.MIN_VALUE;
@@ -60,6 +61,7 @@ final class TransferPacer {
     if (view.hasImpairedNode()) {
       nextSwapMs = nowMs + SWAP_DELAY_MS;
     }
+    busyMoves.recordView(view, nowMs);
     List<Integer> leaderIds = view.findShardLeaderIds();
     view.findLedShards()
         .forEach((shardId, shard) -> {
@@ -77,12 +79,16 @@ final class TransferPacer {
     Map<Integer, NodeReport.LedShard> shards = view.findLedShards();
     Map<Placement, Integer> transfers = new LinkedHashMap<>();
     Map<Placement, Integer> loadMove = LoadPlanner.planTransfer(view);
-    for (Map<Placement, Integer> move : LeaderPlanner.planMoves(view)) {
+    List<Map<Placement, Integer>> moves = LeaderPlanner.planMoves(view);
+    for (Map<Placement, Integer> move : moves) {
       boolean isFutile =
           move.equals(loadMove)
               && move.values().stream()
                   .anyMatch(targetId -> nowMs < crowdEndMsByNodeId.getOrDefault(targetId, nowMs));
-      if (!isFutile && tryStartMove(view, move.keySet(), shards, nowMs)) {
+      if (!isFutile
+          && busyMoves.isAllowed(view, move, moves, nowMs)
+          && tryStartMove(view, move.keySet(), shards, nowMs)) {
+        busyMoves.recordMove(view, move, nowMs);
         transfers.putAll(move);
       }
     }

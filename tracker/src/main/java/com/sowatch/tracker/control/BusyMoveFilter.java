@@ -1,0 +1,113 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.core.runtime.ThreadLoad;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Defers the optional moves of busy shards that could saturate their target's network. The planners
+ * predict only the load of threads, and a network's limit is unknown until it has been exceeded.
+ * See journal/busy-moves.md.
+ */
+final class BusyMoveFilter {
+  /** Exchanges a second. A few such shards are a considerable part of any network's packet rate. */
+  static final int MIN_BUSY_RATE = 5_000;
+
+  /** A former leader redirects each client once, and the new one needs samples of its load. */
+  static final int SETTLING_MS = 20_000;
+
+  /** A hypervisor's steal often ends sooner, and a move costs every client an exchange. */
+  static final int MIN_OVERLOAD_MS = 20_000;
+
+  /** From this utilization, a thread delays its clients, so its shard does not wait. */
+  private static final double URGENT_UTILIZATION = 0.95;
+
+  /** Trackers are sized for the loss of one zone in three. */
+  private static final double MAX_SHARD_COUNT_OVER_MEAN = 1.5;
+
+  private final Map<Integer, Long> settledMsByNodeId = new HashMap<>();
+  private final Map<Integer, Long> overloadStartMsByNodeId = new HashMap<>();
+
+  /** Call with every view, in order. */
+  void recordView(ClusterView view, long nowMs) {
+    view.reports().keySet().forEach(nodeId -> overloadStartMsByNodeId.putIfAbsent(nodeId, nowMs));
+    overloadStartMsByNodeId.keySet().removeIf(id -> view.getLoad(id).overloadedIndexes().isEmpty());
+  }
+
+  /** Call for each move that starts, optional or not. */
+  void recordMove(ClusterView view, Map<Placement, Integer> move, long nowMs) {
+    move.forEach((group, targetId) -> {
+      if (isBusy(view, group)) {
+        settledMsByNodeId.put(view.findLeaderId(group), nowMs + SETTLING_MS);
+        settledMsByNodeId.put(targetId, nowMs + SETTLING_MS);
+      }
+    });
+  }
+
+  /** Returns whether {@code move}, which is one of {@code plannedMoves}, may start now. */
+  boolean isAllowed(
+      ClusterView view,
+      Map<Placement, Integer> move,
+      List<Map<Placement, Integer>> plannedMoves,
+      long nowMs) {
+    boolean isSwap = move.size() > 1;
+    for (Map.Entry<Placement, Integer> transfer : move.entrySet()) {
+      Placement group = transfer.getKey();
+      int targetId = transfer.getValue();
+      boolean isOptional = view.findEligibleLeaderIds(group).contains(view.findLeaderId(group));
+      if (isOptional
+          && isBusy(view, group)
+          && (nowMs < settledMsByNodeId.getOrDefault(targetId, nowMs)
+              || (!isSwap && !hasRoom(view, group, targetId, plannedMoves, nowMs)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasRoom(
+      ClusterView view,
+      Placement group,
+      int targetId,
+      List<Map<Placement, Integer>> plannedMoves,
+      long nowMs) {
+    int sourceId = view.findLeaderId(group);
+    List<Integer> leaderIds = view.findShardLeaderIds();
+    int targetCount = Collections.frequency(leaderIds, targetId);
+    int sourceCount = Collections.frequency(leaderIds, sourceId);
+    if (!isOverloaded(view, group)) {
+      // Of a chain of moves, the last goes first, so that no node holds an extra shard meanwhile.
+      return targetCount < sourceCount - 1
+          || plannedMoves.stream()
+              .flatMap(other -> other.keySet().stream())
+              .noneMatch(other -> view.findLeaderId(other) == targetId && isBusy(view, other));
+    }
+    if (targetCount < sourceCount) {
+      return true;
+    }
+    double meanCount = (double) leaderIds.size() / view.layout().getMemberIds().size();
+    ThreadLoad thread = view.getLoad(sourceId).getThread(getShardId(view, group));
+    // Two shards on one thread overload it for as long as they stay.
+    boolean isUrgent =
+        thread.utilization() >= URGENT_UTILIZATION
+            || thread.exchangesPerSecondByShardId().size() > 1
+            || nowMs - overloadStartMsByNodeId.getOrDefault(sourceId, nowMs) >= MIN_OVERLOAD_MS;
+    return isUrgent && targetCount < MAX_SHARD_COUNT_OVER_MEAN * meanCount;
+  }
+
+  private static boolean isBusy(ClusterView view, Placement group) {
+    return !group.isControlGroup()
+        && view.getLoad(view.findLeaderId(group)).getDemand(getShardId(view, group))
+            >= MIN_BUSY_RATE;
+  }
+
+  private static boolean isOverloaded(ClusterView view, Placement group) {
+    return view.getLoad(view.findLeaderId(group)).isOverloaded(getShardId(view, group));
+  }
+
+  private static int getShardId(ClusterView view, Placement group) {
+    return view.layout().groups().indexOf(group);
+  }
+}
