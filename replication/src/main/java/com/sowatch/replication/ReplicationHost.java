@@ -86,6 +86,11 @@ public final class ReplicationHost implements AutoCloseable {
     return dataDirectory.listGroupIds();
   }
 
+  /** Call when the network drops this host's packets. Replicas then catch up more slowly. */
+  public void recordCongestion() {
+    context.catchUpThrottle().recordCongestion();
+  }
+
   public Messenger getMessenger() {
     return messenger;
   }

@@ -199,6 +199,7 @@ public final class Tracker implements AutoCloseable {
     addPart(new RepeatingTask("certificate", Duration.ofSeconds(5), certificateCheck)).start();
 
     startMapTasks(plane, maps);
+    startHostMonitors(dataPlane, host);
     startKeyReload(plane, dataPlane, identity);
     logAddresses();
   }
@@ -255,6 +256,20 @@ public final class Tracker implements AutoCloseable {
         .start();
   }
 
+  private void startHostMonitors(DataPlane dataPlane, ReplicationHost host) {
+    addPart(
+            new RepeatingTask(
+                "cpu-quota", Duration.ofSeconds(1), new CpuConfinement()::updateAffinity))
+        .start();
+    var deviceLoss =
+        new DeviceLossSampler(
+            DeviceLossSampler.COUNTER_FILE, dataPlane.getSendThrottle(), host::recordCongestion);
+    addPart(
+            new RepeatingTask(
+                "device-loss", Duration.ofMillis(SendThrottle.PERIOD_MS), deviceLoss::sampleLoss))
+        .start();
+  }
+
   private void startKeyReload(ControlPlane plane, DataPlane dataPlane, ClusterIdentity identity) {
     RepeatingTask.Step reloadKeys =
         () -> {
@@ -264,16 +279,6 @@ public final class Tracker implements AutoCloseable {
             plane.reportKeyIds(keys.listKeyIds());
           }
         };
-    addPart(
-            new RepeatingTask(
-                "cpu-quota", Duration.ofSeconds(1), new CpuConfinement()::updateAffinity))
-        .start();
-    var deviceLoss =
-        new DeviceLossSampler(DeviceLossSampler.COUNTER_FILE, dataPlane.getSendThrottle());
-    addPart(
-            new RepeatingTask(
-                "device-loss", Duration.ofMillis(SendThrottle.PERIOD_MS), deviceLoss::sampleLoss))
-        .start();
     addPart(new RepeatingTask("key-reload", Duration.ofSeconds(1), reloadKeys)).start();
   }
 

@@ -19,6 +19,9 @@ public final class DeviceLossSampler {
   private static final int SENT_COLUMN = 9;
   private static final int DROPPED_COLUMN = 11;
 
+  /** Lower than the throttle's, so that bulk transfers yield before replies do. */
+  private static final double MIN_CONGESTED_LOSS = 0.005;
+
   private record Counts(long sentCount, long droppedCount) {
     /** A device that was created again counts from 0. */
     Counts subtract(Counts earlier) {
@@ -30,9 +33,11 @@ public final class DeviceLossSampler {
 
   private final Path counterFile;
   private final SendThrottle throttle;
+  private final Runnable congestionListener;
   private Map<String, Counts> countsByDevice = Map.of();
 
-  public DeviceLossSampler(Path counterFile, SendThrottle throttle) {
+  public DeviceLossSampler(Path counterFile, SendThrottle throttle, Runnable congestionListener) {
+    this.congestionListener = congestionListener;
     this.counterFile = counterFile;
     this.throttle = throttle;
   }
@@ -48,6 +53,9 @@ public final class DeviceLossSampler {
             .max(Comparator.comparingLong(counts -> counts.sentCount + counts.droppedCount))
             .orElse(new Counts(0, 0));
     throttle.recordLoss(busiest.sentCount, busiest.droppedCount);
+    if (busiest.droppedCount > MIN_CONGESTED_LOSS * busiest.sentCount) {
+      congestionListener.run();
+    }
   }
 
   private Map<String, Counts> readCounts() throws IOException {

@@ -19,13 +19,14 @@ class DeviceLossSamplerTest {
       """;
 
   private final SendThrottle throttle = new SendThrottle();
+  private int congestionCount;
 
   @TempDir Path directory;
 
   @Test
   void onlyNewDropsOfTheBusiestDeviceStartTheThrottle() throws IOException {
     Path file = directory.resolve("dev");
-    var sampler = new DeviceLossSampler(file, throttle);
+    var sampler = new DeviceLossSampler(file, throttle, () -> congestionCount++);
     sampler.sampleLoss();
 
     Files.writeString(file, COUNTERS.formatted(1_000, 900, 0));
@@ -34,10 +35,12 @@ class DeviceLossSamplerTest {
     throttle.reserveDatagrams(1_000, 0);
     sampler.sampleLoss();
     assertThat(isThrottling()).isFalse();
+    assertThat(congestionCount).isZero();
 
     Files.writeString(file, COUNTERS.formatted(3_000, 1_000, 500));
     sampler.sampleLoss();
     assertThat(isThrottling()).isTrue();
+    assertThat(congestionCount).isOne();
   }
 
   private boolean isThrottling() {
