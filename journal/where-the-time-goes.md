@@ -19,6 +19,8 @@ Before release 0.4.0, on the cluster of run 3:
 6. What is still refused or expired in `zone-faults`, and do the fixes for that meet the gate?
 7. Do `peak` and `homes-peak` meet the gate at 2M? Their generator lags on one machine.
 
+After runs 10 and 11: do [fewer moves and a slower catch-up](busy-moves.md) keep the trackers below their network's limit? Of 28 machines, the six with the least steal in a test of 40 s become the trackers, and the two with the most are given back.
+
 ## Method
 Trackers, Raft, `fsync`, UDP and the delay are real; viewers and servers are [modelled](../docs/lab-cluster.md#cluster-mode), 94% of them as protocol viewers. The trackers are six VMs of 8 vCPUs in three zones, with 12 shards, heaps of 6 GB and an MTU of 1,500.
 The round trip is 30 ms to the generators and 2 ms between trackers. **List latency includes that round trip.** A power loss cuts the machine off, kills the process and drops its unsynced writes.
