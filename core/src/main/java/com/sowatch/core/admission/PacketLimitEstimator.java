@@ -82,6 +82,10 @@ final class PacketLimitEstimator {
   /** The loss is then known to be that of a limit. */
   private boolean isThrottled;
 
+  // Since the limit was first measured.
+  private boolean wasThrottled;
+  private boolean wasPaced;
+
   private long highRateMs;
   private long nextDismissalMs = Long.MIN_VALUE;
 
@@ -110,6 +114,11 @@ final class PacketLimitEstimator {
   boolean areServersUnaffected() {
     return lossyServerExchangeCount >= MIN_SERVER_SAMPLE_COUNT
         && lossyServerRetryCount < MIN_SERVER_LOSS * lossyServerExchangeCount;
+  }
+
+  /** Call while the tracker paces its viewers. */
+  void recordPace() {
+    wasPaced |= measuredMs > 0;
   }
 
   void addSample(TrafficSample sample, long nowMs) {
@@ -158,6 +167,7 @@ final class PacketLimitEstimator {
   private void recordLoss(double rate, long elapsedMs, long nowMs) {
     growthStepCount = 0;
     highRateMs = 0;
+    wasThrottled |= isThrottled;
     if (measuredMs == 0) {
       testEndMs = nowMs + TEST_DURATION_MS;
     }
@@ -170,7 +180,8 @@ final class PacketLimitEstimator {
     }
     // 1 at the measured rate, and -1 at a rate that differs from it.
     double agreement = Math.min(2, 1 + 2 * (rate / measuredLimit - 1) / TOLERANCE);
-    confirmedMs = Math.max(0, confirmedMs + agreement * elapsedMs);
+    // A device's limit varies with its CPU time and the packets' sizes, so it is probed soon.
+    confirmedMs = isThrottled ? 0 : Math.max(0, confirmedMs + agreement * elapsedMs);
     lowRateMs = Math.max(0, lowRateMs + (agreement < -1 ? elapsedMs : -elapsedMs));
     if (agreement >= -1) {
       measuredLimit += Math.max(0, rate - measuredLimit) * elapsedMs / (2 * SETTLING_MS);
@@ -212,7 +223,10 @@ final class PacketLimitEstimator {
         elapsedMs / Math.min(MIN_GROWTH_STEP_MS + 2 * confirmedMs, MAX_GROWTH_STEP_MS);
     boolean isRateHigh = rate > (1 + TOLERANCE) * measuredLimit;
     highRateMs = Math.max(0, highRateMs + (isRateHigh ? elapsedMs : -elapsedMs));
-    boolean wasLossBrief = measuredMs > 0 && measuredMs < SETTLING_MS && !detector.isLossElevated();
+    // A device that recovers without a pace has only stalled. See journal/busy-moves.md.
+    boolean wasStall = wasThrottled && !isThrottled && !wasPaced;
+    boolean wasLossBrief =
+        measuredMs > 0 && (measuredMs < SETTLING_MS || wasStall) && !detector.isLossElevated();
     if (highRateMs >= SETTLING_MS) {
       forgetLimit();
     } else if (wasLossBrief && nowMs >= nextDismissalMs) {
@@ -226,6 +240,8 @@ final class PacketLimitEstimator {
     measuredMs = 0;
     confirmedMs = 0;
     highRateMs = 0;
+    wasThrottled = false;
+    wasPaced = false;
     lossyServerExchangeCount = 0;
     lossyServerRetryCount = 0;
     lossyExchanges = new MovingRate(MEAN_LOSS_WINDOW_MS);

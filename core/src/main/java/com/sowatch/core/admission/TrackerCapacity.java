@@ -73,6 +73,9 @@ public final class TrackerCapacity {
     estimator.addSample(sample, nowMs);
     double limit = Math.min(fixedLimit, estimator.getLimit());
     Admission admission = pacer.addSample(sample, limit, estimator.isSaturated(), nowMs);
+    if (admission.paceMs() > 0) {
+      estimator.recordPace();
+    }
     boolean isRefilling = !estimator.isLimitUnproven() || estimator.areServersUnaffected();
     reserve.addSample(sample, pacer.getPollsPerExchange(), isRefilling, nowMs);
     return estimator.isLimitUnproven() && limit < Pacer.JOIN_LOAD * fixedLimit

@@ -117,6 +117,29 @@ class PacketLimitEstimatorTest {
   }
 
   @Test
+  void stallOfTheDeviceLeavesNoLimit() {
+    isThrottled = true;
+    runFor(6, 1_000, 0.3);
+    assertThat(estimator.getLimit()).isFinite();
+
+    isThrottled = false;
+    runFor(1, 1_000, 0);
+
+    assertThat(estimator.getLimit()).isInfinite();
+  }
+
+  @Test
+  void limitOfTheDeviceOutlastsAPaceButIsProbedSoon() {
+    isThrottled = true;
+    runFor(40, 1_000, 0.4);
+    estimator.recordPace();
+
+    isThrottled = false;
+
+    assertThat(probeUntilLimitEnds()).isBetween(10, 30);
+  }
+
+  @Test
   void lossThatContinuesAtAlmostNoRateIsIgnored() {
     runFor(10, 112, 0);
     runFor(10, 112, 0.3);

@@ -21,8 +21,8 @@ final class BusyMoveFilter {
   /** A hypervisor's steal often ends sooner, and a move costs every client an exchange. */
   static final int MIN_OVERLOAD_MS = 20_000;
 
-  /** From this utilization, a thread delays its clients, so its shard does not wait. */
-  private static final double URGENT_UTILIZATION = 0.95;
+  /** A thread with this utilization paces its viewers, so its shard does not wait. */
+  private static final double URGENT_UTILIZATION = 1.1;
 
   /** Trackers are sized for the loss of one zone in three. */
   private static final double MAX_SHARD_COUNT_OVER_MEAN = 1.5;

@@ -42,8 +42,8 @@ class BusyMoveTest extends ModelCluster {
   }
 
   @Test
-  void saturatedThreadLosesItsShardAtOnce() {
-    utilizationsByNodeId.put(0, 1.0);
+  void pacedThreadLosesItsShardAtOnce() {
+    utilizationsByNodeId.put(0, 1.2);
 
     assertThat(runCluster(1)).hasSize(1);
   }
@@ -58,7 +58,7 @@ class BusyMoveTest extends ModelCluster {
 
   @Test
   void noNodeGetsMoreShardsThanItIsSizedFor() {
-    IntStream.range(0, 4).forEach(nodeId -> utilizationsByNodeId.put(nodeId, 1.0));
+    IntStream.range(0, 4).forEach(nodeId -> utilizationsByNodeId.put(nodeId, 1.2));
 
     assertThat(runCluster(200)).isNotEmpty();
     assertThat(maxShardCount).isEqualTo(3);
@@ -132,6 +132,7 @@ class BusyMoveTest extends ModelCluster {
       }
     }
     boolean isSlow = utilization >= LoadHistory.OVERLOAD_UTILIZATION;
-    return new NodeLoad(threads, overloadedIndexes, isSlow ? utilization / shardRate : 0, 0);
+    return new NodeLoad(
+        threads, overloadedIndexes, isSlow ? Math.min(1, utilization) / shardRate : 0, 0);
   }
 }
