@@ -133,6 +133,6 @@ class BusyMoveTest extends ModelCluster {
     }
     boolean isSlow = utilization >= LoadHistory.OVERLOAD_UTILIZATION;
     return new NodeLoad(
-        threads, overloadedIndexes, isSlow ? Math.min(1, utilization) / shardRate : 0, 0);
+        threads, overloadedIndexes, isSlow ? Math.min(1, utilization) / shardRate : 0, 0, false);
   }
 }
