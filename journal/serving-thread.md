@@ -63,4 +63,4 @@ allocate more than they do in any case.
 
 ## The batch interval
 
-`batch_interval_ms` is the least time between a shard's log entries. It is 1.6 times as long while a thread has over 2,000 datagrams a second and is under 25% busy.
+`batch_interval_ms` is the least time between a shard's log entries. It is 1.8 times as long while a thread has over 2,000 datagrams a second and is under 20% busy.

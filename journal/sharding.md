@@ -81,4 +81,4 @@ Heartbeats are not logged, so a new leader does not know when a source was last 
 the source was last acknowledged, and the leaders log how long the current epoch has lasted on their monotonic clocks. Once it has lasted 330 s, the records of earlier epochs
 are removed, and the next election starts a new epoch.
 
-A serving thread reads its port every 20 ms, or every 32 ms under a moderate load.
+A serving thread reads its port every 20 ms, or every 36 ms under a moderate load.

@@ -7,10 +7,10 @@ package com.sowatch.core.runtime;
  * See journal/serving-time.md.
  */
 final class BatchInterval {
-  private static final double EXTENSION_FACTOR = 1.6;
+  private static final double EXTENSION_FACTOR = 1.8;
 
   /** At the default interval, a list's p99 then stays below 50 ms. */
-  private static final double MAX_EXTENDED_UTILIZATION = 0.25;
+  private static final double MAX_EXTENDED_UTILIZATION = 0.2;
 
   /** A smaller cluster has no use for the CPU time, and keeps the lower latency. */
   private static final int MIN_EXTENDED_DATAGRAM_RATE = 2_000;

@@ -8,7 +8,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchIntervalTest {
   @ParameterizedTest
-  @CsvSource({"100, 0.01, 1, 20", "4500, 0.12, 1, 32", "17000, 0.4, 1, 20", "4500, 0.12, 4, 80"})
+  @CsvSource({
+    "100, 0.01, 1, 20",
+    "4500, 0.12, 1, 36",
+    "9000, 0.22, 1, 20",
+    "17000, 0.4, 1, 20",
+    "4500, 0.12, 4, 80"
+  })
   void onlyAModerateLoadWithSpareCpuTimeExtendsTheInterval(
       double datagramRate, double utilization, int stretchFactor, int expectedMs) {
     var interval = new BatchInterval(20, Integer.MAX_VALUE);
@@ -26,7 +32,7 @@ class BatchIntervalTest {
 
     interval.updateInterval(4_500, 0.12, 1);
 
-    assertThat(interval.getIntervalMs()).isEqualTo(32);
+    assertThat(interval.getIntervalMs()).isEqualTo(36);
     assertThat(interval.getReadPauseMs()).isEqualTo(2);
   }
 }
