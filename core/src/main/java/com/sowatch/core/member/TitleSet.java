@@ -23,6 +23,9 @@ public final class TitleSet {
   /** By scope, the index of its bitmap in {@code words}; 0 if it has no block. */
   private short[] bitmapIndexes = {};
 
+  /** The result of {@link #countTitles}, which every status reads for each server; or -1. */
+  private int cachedTitleCount = -1;
+
   /** Reads what {@link #encode} wrote, which is all that remains of {@code input}. */
   static TitleSet decode(ByteBuffer input) {
     TitleSet set = new TitleSet();
@@ -46,12 +49,14 @@ public final class TitleSet {
     for (int i = 0; i < items.getRangeCount(); i++) {
       bitmap.set(items.getStart(i), items.getEnd(i));
     }
+    cachedTitleCount = -1;
     int index = findOrAddBitmap(holding.scope());
     System.arraycopy(
         Arrays.copyOf(bitmap.toLongArray(), BITMAP_WORD_COUNT), 0, words, index, BITMAP_WORD_COUNT);
   }
 
   public void addTitles(TitleSet other) {
+    cachedTitleCount = -1;
     for (int blockIndex = 0; blockIndex < other.words.length; blockIndex += BLOCK_WORD_COUNT) {
       int index = findOrAddBitmap((int) other.words[blockIndex]);
       for (int i = 0; i < BITMAP_WORD_COUNT; i++) {
@@ -69,13 +74,15 @@ public final class TitleSet {
   }
 
   public int countTitles() {
-    int count = 0;
-    for (int blockIndex = 0; blockIndex < words.length; blockIndex += BLOCK_WORD_COUNT) {
-      for (int i = 1; i < BLOCK_WORD_COUNT; i++) {
-        count += Long.bitCount(words[blockIndex + i]);
+    if (cachedTitleCount < 0) {
+      cachedTitleCount = 0;
+      for (int blockIndex = 0; blockIndex < words.length; blockIndex += BLOCK_WORD_COUNT) {
+        for (int i = 1; i < BLOCK_WORD_COUNT; i++) {
+          cachedTitleCount += Long.bitCount(words[blockIndex + i]);
+        }
       }
     }
-    return count;
+    return cachedTitleCount;
   }
 
   /** Returns a bitmap that is indexed by title id, in the form of {@link BitSet#toLongArray}. */

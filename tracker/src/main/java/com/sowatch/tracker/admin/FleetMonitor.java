@@ -124,7 +124,7 @@ public final class FleetMonitor implements AutoCloseable {
 
   /** Returns whether a viewer, peer or server with that id is known to any tracker that answers. */
   boolean isKnownSource(long id) throws InterruptedException {
-    return registry.readEntries().containsKey(id)
+    return !registry.readEntries(serverId -> serverId == id).isEmpty()
         || control.getRpc().callNodes(listNodeIds(), HAS_MEMBER, id).containsValue(true);
   }
 
@@ -187,8 +187,9 @@ public final class FleetMonitor implements AutoCloseable {
   private FleetStatus describeFleet(Sample sample) {
     ShardPolicy policy = control.getPolicy().getValue();
     Map<Long, FleetStatus.Server> serversById = new HashMap<>();
+    sample.servers.forEach(server -> serversById.put(server.id(), describeServer(server)));
     registry
-        .readEntries()
+        .readEntries(id -> !serversById.containsKey(id))
         .forEach((id, entry) -> {
           String group = findGroupName(entry);
           boolean isDrained =
@@ -198,7 +199,6 @@ public final class FleetMonitor implements AutoCloseable {
               describeServer(
                   new ServerState(id, entry.address(), group, false, isDrained, 0, 0, 0, 0, 0)));
         });
-    sample.servers.forEach(server -> serversById.put(server.id(), describeServer(server)));
     List<FleetStatus.Server> servers = serversById.values().stream().sorted(SERVER_ORDER).toList();
     Map<FleetStatus.State, List<FleetStatus.Server>> serversByState =
         servers.stream().collect(Collectors.groupingBy(FleetStatus.Server::state));

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 
 /**
  * The servers that have been live, in the control table. A shard forgets a silent server after
@@ -29,20 +30,23 @@ record ServerRegistry(ControlStore store) {
     return store.getValues(KEY_PREFIX).isEmpty();
   }
 
-  Map<Long, Entry> readEntries() {
+  /** Parses only the entries whose id passes {@code idFilter}. */
+  Map<Long, Entry> readEntries(LongPredicate idFilter) {
     Map<Long, Entry> entries = new HashMap<>();
     store
         .getValues(KEY_PREFIX)
-        .forEach((key, value) ->
-            entries.put(
-                Long.valueOf(key.substring(KEY_PREFIX.length())),
-                Json.MAPPER.readValue(value, Entry.class)));
+        .forEach((key, value) -> {
+          long id = Long.parseLong(key.substring(KEY_PREFIX.length()));
+          if (idFilter.test(id)) {
+            entries.put(id, Json.MAPPER.readValue(value, Entry.class));
+          }
+        });
     return entries;
   }
 
   /** Writes nothing unless a server has appeared, moved, gone down or expired. */
   void recordServers(Collection<ServerState> servers, Instant now) throws InterruptedException {
-    Map<Long, Entry> old = readEntries();
+    Map<Long, Entry> old = readEntries(_ -> true);
     Map<Long, Entry> current = new HashMap<>();
     old.forEach((id, entry) -> {
       long downEpochSecond =
