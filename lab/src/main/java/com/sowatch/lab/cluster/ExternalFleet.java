@@ -3,6 +3,7 @@ package com.sowatch.lab.cluster;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.admin.ClusterStatus;
+import com.sowatch.http.IdleWatchdog;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.KeyRing;
@@ -54,7 +55,9 @@ public final class ExternalFleet implements TrackerFleet {
         admin
             .sendRequest(node.adminUrl(), "/metrics", request -> request.timeout(METRICS_TIMEOUT))
             .body()) {
-      return new String(body.readAllBytes(), StandardCharsets.UTF_8)
+      // The request's timeout ends with the headers, and a power loss closes no connection.
+      byte[] metrics = IdleWatchdog.guardInput(body, METRICS_TIMEOUT).readAllBytes();
+      return new String(metrics, StandardCharsets.UTF_8)
           .lines()
           .filter(line -> line.startsWith(CPU_METRIC))
           .map(line ->
