@@ -134,6 +134,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A shard's state in flat tables](flat-tables.md)
 - [Running on many machines](scale.md)
 - [A network device that drops replies](send-throttle.md)
+- [Moves that saturate a network](busy-moves.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [The baseline commit](baseline.md)
 - [What release 0.1 measured](release-results.md)
