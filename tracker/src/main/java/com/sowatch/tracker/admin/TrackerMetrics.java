@@ -261,6 +261,10 @@ final class TrackerMetrics {
         "cross_isp_bytes",
         "Assigned bytes that came from another ISP.",
         Map.of(Labels.EMPTY, traffic.crossIspBytes));
+    addCounter(
+        "origin_bytes",
+        "The part of the direct bytes that came from origins.",
+        Map.of(Labels.EMPTY, traffic.originBytes));
     addCounter("pieces", "Pieces that viewers received.", Map.of(Labels.EMPTY, traffic.pieceCount));
     addCounter(
         "late_pieces",
