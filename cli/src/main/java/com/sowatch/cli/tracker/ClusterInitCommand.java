@@ -7,11 +7,14 @@ import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.tracker.admin.BackupArchive;
+import com.sowatch.tracker.admin.BackupRoutes;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,7 +34,8 @@ public final class ClusterInitCommand implements Callable<Integer> {
       names = "--from",
       paramLabel = "BACKUP",
       description =
-          "A file from `backup`, or a directory with a tracker's control-table.gz and maps/.")
+          "A file from `backup`, or a directory with a tracker's control-table.gz, maps/ and"
+              + " metadata/.")
   @Nullable Path backup;
 
   @Option(
@@ -61,11 +65,30 @@ public final class ClusterInitCommand implements Callable<Integer> {
   }
 
   private void foundCluster(@Nullable Path archive) throws IOException, InterruptedException {
+    List<String> incompleteNames =
+        archive == null ? List.of() : checkArchive(archive).incompleteTitleNames();
     try (AdminClient client = admin.createClient()) {
       Founding founding =
           new FoundingClient(client).foundCluster(archive, Duration.ofSeconds(timeoutSeconds));
       output.printResult(
           founding, archive == null ? "founded an empty cluster" : describeRestoration(founding));
+    }
+    if (!incompleteNames.isEmpty()) {
+      output.printWarning(
+          ("the backup lacks the manifests of %d titles on origins, such as \"%s\". They cannot"
+                  + " play until you publish them again")
+              .formatted(incompleteNames.size(), incompleteNames.getFirst()));
+    }
+  }
+
+  /** A tracker reads the archive as a stream, in which a truncation between entries is no error. */
+  private static BackupArchive.Summary checkArchive(Path archive) throws IOException {
+    try {
+      return BackupArchive.readSummary(archive);
+    } catch (FileSystemException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new IOException(BackupRoutes.UNUSABLE_BACKUP_PREFIX + e.getMessage(), e);
     }
   }
 

@@ -1,6 +1,7 @@
 package com.sowatch.cli.tracker;
 
 import static com.sowatch.cli.CommandRunner.tryLocal;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,9 +34,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.channels.Channels;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +48,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,11 +130,7 @@ class OriginTitleTest {
   @Test
   void backupFailsWhileEveryCopyOfAManifestIsDamaged() throws Exception {
     publishFilm("");
-    try (Stream<Path> paths = Files.walk(directory.resolve("data/metadata"))) {
-      for (Path path : paths.filter(each -> each.toString().endsWith(".manifest.gz")).toList()) {
-        Files.writeString(path, "damaged");
-      }
-    }
+    damageManifests();
 
     var result = single.runner.tryCommand("backup", directory.resolve("incomplete.zip"));
 
@@ -138,6 +139,41 @@ class OriginTitleTest {
     assertThat(directory.resolve("incomplete.zip")).exists();
     publishFilm("");
     single.runner.runCommand("backup", directory.resolve("complete.zip"));
+  }
+
+  @Test
+  void backupSucceedsOnceTheTitleWithADamagedManifestIsReplaced() throws Exception {
+    publishFilm("");
+    damageManifests();
+    files.get(formatSegmentPath(0))[0] ^= 1;
+    publishFilm("", "--replace");
+
+    assertThat(single.runner.tryCommand("backup", directory.resolve("backup.zip")).status())
+        .isZero();
+  }
+
+  @Test
+  void restoreRefusesATruncatedBackupAndWarnsOfAnIncompleteOne() throws Exception {
+    publishFilm("");
+    Path backup = directory.resolve("backup.zip");
+    single.runner.runCommand("backup", backup);
+    byte[] bytes = Files.readAllBytes(backup);
+    int headerOffset = new String(bytes, ISO_8859_1).indexOf("metadata/") - ZipFile.LOCHDR;
+    Path truncated =
+        Files.write(directory.resolve("truncated.zip"), Arrays.copyOf(bytes, headerOffset));
+    Path tableOnly = Files.createDirectory(directory.resolve("table-only"));
+    try (FileSystem entries = FileSystems.newFileSystem(backup)) {
+      Files.copy(entries.getPath("control-table.gz"), tableOnly.resolve("control-table.gz"));
+    }
+    single.emptyDisk();
+
+    var refusal = single.runner.tryCommand("cluster", "init", "--from", truncated);
+    var restoration = single.runner.tryCommand("cluster", "init", "--from", tableOnly);
+
+    assertThat(refusal.status()).isOne();
+    assertThat(refusal.errors()).contains("not a complete ZIP archive");
+    assertThat(restoration.status()).isZero();
+    assertThat(restoration.errors()).contains("lacks the manifests of 1 titles", "\"film\"");
   }
 
   @Test
@@ -336,6 +372,15 @@ class OriginTitleTest {
   }
 
   @Test
+  void signInPageIsNotPublishedAsAMediaFile() {
+    files.put("login", "\n<!doctype html>\n<title>Sign in</title>".getBytes(UTF_8));
+    redirectsByPath.put("film.mp4", "login");
+
+    assertThat(single.runner.tryCommand("publish", originUrl + "film.mp4").errors())
+        .contains("is an HTML page");
+  }
+
+  @Test
   void metadataNeedsThePassOfATitleThatIsNotWithdrawn() throws Exception {
     publishFilm("");
     single.runner.runCommand("publish", originUrl + formatSegmentPath(0), "--name=other");
@@ -410,6 +455,14 @@ class OriginTitleTest {
 
   private static String formatSegmentPath(int index) {
     return "v\u00eddeo/a+" + index + ".ts";
+  }
+
+  private void damageManifests() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory.resolve("data/metadata"))) {
+      for (Path path : paths.filter(each -> each.toString().endsWith(".manifest.gz")).toList()) {
+        Files.writeString(path, "damaged");
+      }
+    }
   }
 
   private void putPlaylist(String path, String... references) {

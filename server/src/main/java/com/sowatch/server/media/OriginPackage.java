@@ -29,6 +29,8 @@ public final class OriginPackage implements PackageFiles {
   private static final int SNIFFED_BYTES = 1_024;
   private static final Pattern PLAYLIST_START_PATTERN =
       Pattern.compile("\\uFEFF?\\s*(?:#EXTM3U|(?=<)[^\\x00]*<(?:\\w+:)?MPD[\\s>])");
+  private static final Pattern HTML_START_PATTERN =
+      Pattern.compile("(?i)\\uFEFF?\\s*(?=<)[^\\x00]*<(?:!DOCTYPE html|html|head|body)[\\s>]");
 
   private final OriginReader reader;
   private final ExecutorService executor;
@@ -51,12 +53,19 @@ public final class OriginPackage implements PackageFiles {
     return PackageReader.isPlaylist(findFileName(url));
   }
 
-  /** Throws if the single file at the reader's URL, of {@code byteCount} bytes, is a playlist. */
-  public static void checkNotPlaylist(OriginReader reader, long byteCount) throws IOException {
+  /** Throws if the single file of {@code byteCount} bytes is a playlist or a web page. */
+  public static void checkSingleFile(OriginReader reader, long byteCount) throws IOException {
     byte[] start =
         reader.readRange(
             OriginFiles.forSingleFile(byteCount), 0, (int) Math.min(byteCount, SNIFFED_BYTES));
-    if (PLAYLIST_START_PATTERN.matcher(new String(start, UTF_8)).lookingAt()) {
+    String text = new String(start, UTF_8);
+    if (HTML_START_PATTERN.matcher(text).lookingAt()) {
+      throw new IOException(
+          "the file on "
+              + reader
+              + " is an HTML page, such as a sign-in or an error page; expected a media file");
+    }
+    if (PLAYLIST_START_PATTERN.matcher(text).lookingAt()) {
       throw new IOException(
           "the file on " + reader + " is a playlist, so its URL's path must end in .m3u8 or .mpd");
     }

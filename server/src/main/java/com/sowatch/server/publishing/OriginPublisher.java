@@ -171,7 +171,7 @@ public final class OriginPublisher implements AutoCloseable {
       return new TitleSource(index.computeLayout(pieceBytes), List.of(), index);
     }
     long byteCount = readByteCount();
-    OriginPackage.checkNotPlaylist(readers.getFirst(), byteCount);
+    OriginPackage.checkSingleFile(readers.getFirst(), byteCount);
     var sample = new TitleSource.Extent(sampleFile, FileStamp.readStamp(sampleFile), 0, 0);
     return new TitleSource(new Manifest.Layout(byteCount, pieceBytes, 0), List.of(sample), null);
   }

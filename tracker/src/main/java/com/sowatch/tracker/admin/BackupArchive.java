@@ -24,6 +24,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 
@@ -66,8 +67,8 @@ public final class BackupArchive {
           table.getFoundingId(),
           table.listOriginTitleNames(digest ->
               !Files.exists(entries.getPath(formatEntryName(MetadataFile.forManifest(digest))))));
-    } catch (ProviderNotFoundException e) {
-      throw new IOException("the response is not a complete ZIP archive", e);
+    } catch (ProviderNotFoundException | ZipException e) {
+      throw new IOException("the file is not a complete ZIP archive", e);
     }
   }
 

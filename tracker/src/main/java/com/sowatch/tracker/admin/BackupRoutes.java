@@ -37,6 +37,8 @@ import java.util.zip.ZipException;
 /** Takes backups, and founds a cluster, empty or from a backup. */
 public final class BackupRoutes {
   public static final String CONFIRMATION_PATH = "/v1/backup/confirmation";
+  public static final String UNUSABLE_BACKUP_PREFIX =
+      "the backup is unusable, and no cluster was founded: ";
 
   private static final String LAST_BACKUP_KEY = "control/last-backup";
 
@@ -181,8 +183,7 @@ public final class BackupRoutes {
   }
 
   private static HttpError describeUnusableBackup(IOException cause) {
-    return new HttpError(
-        400, "the backup is unusable, and no cluster was founded: " + cause.getMessage());
+    return new HttpError(400, UNUSABLE_BACKUP_PREFIX + cause.getMessage());
   }
 
   private void deleteStagingDirectory() throws IOException {

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.control;
 
 import com.google.common.hash.Hashing;
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.io.Json;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,14 +50,18 @@ public final class ControlBackup {
     return Objects.toString(TermOpening.findFoundingId(table), "");
   }
 
-  /** Returns the names of the titles with origins whose manifest digest {@code filter} accepts. */
+  /** Returns the current titles with origins whose manifest digest {@code filter} accepts. */
   public List<String> listOriginTitleNames(Predicate<String> filter) {
-    return Catalogue.parseOriginDigests(table::getValues).entrySet().stream()
-        .filter(entry -> filter.test(entry.getValue()))
-        .map(entry -> table.getEntry(CatalogueEdit.NAME_PREFIX + entry.getKey()).value())
-        .filter(Objects::nonNull)
-        .sorted()
-        .toList();
+    Set<Integer> originIds = Catalogue.parseOriginDigests(table::getValues).keySet();
+    return new CatalogueIndex(table)
+        .listRecords().stream()
+            .filter(TitleRecord::isCurrent)
+            .map(TitleRecord::entry)
+            .filter(entry ->
+                originIds.contains(entry.title().id()) && filter.test(entry.manifestDigest()))
+            .map(CatalogueEntry::name)
+            .sorted()
+            .toList();
   }
 
   int countTitles() {
