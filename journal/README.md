@@ -155,6 +155,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Testing relays and the restart hold](testing-relays.md)
 - [Testing origins](testing-origins.md)
 - [Testing a launch by the docs](testing-launch.md)
+- [Testing the inputs of a launch](testing-inputs.md)
 - [Testing the browser package](testing-browsers.md)
 
 ## Bugs
@@ -185,8 +186,11 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Fixed
 
+- [launch-inputs: small misreadings of the launch's files and settings](bugs/launch-inputs.md)
+- [published-page: `publish URL` confirms a sign-in page as the film](bugs/published-page.md)
 - [restarted-snapshot: a slow follower's snapshot downloads never finish under overload](bugs/restarted-snapshot.md)
 - [blocked-refetch: a piece that was evicted before its turn was not fetched again](bugs/blocked-refetch.md)
+- [truncated-backup: `cluster init --from` confirms a restore that dropped manifests](bugs/truncated-backup.md)
 - [unreported-withdrawal: a withdrawal was confirmed without a follower that had just started](bugs/unreported-withdrawal.md)
 - [origins-5: a file that its only query selects is published as another file](bugs/origins-5.md)
 - [K18: overload control was not tried against real CPU saturation](bugs/K18.md)

@@ -34,7 +34,23 @@ public record SavingsReport(
       @Nullable Double meanStartupSeconds,
       long stallCount,
       double stallSeconds,
-      @Nullable Double rebufferingShare) {}
+      @Nullable Double rebufferingShare) {
+    public Row withName(String newName) {
+      return new Row(
+          newName,
+          peerBytes,
+          serverBytes,
+          originBytes,
+          offload,
+          crossIspShare,
+          viewingSeconds,
+          startupCount,
+          meanStartupSeconds,
+          stallCount,
+          stallSeconds,
+          rebufferingShare);
+    }
+  }
 
   /** Figures are missing at some time from {@code start} to {@code end}. */
   public record Gap(Instant start, Instant end, String cause) {}

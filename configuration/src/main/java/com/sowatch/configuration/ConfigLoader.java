@@ -92,6 +92,7 @@ public final class ConfigLoader extends RecordBinder {
   public static String formatYaml(JsonNode tree) {
     return YAMLMapper.builder()
         .enable(YAMLWriteFeature.MINIMIZE_QUOTES)
+        .enable(YAMLWriteFeature.ALWAYS_QUOTE_NUMBERS_AS_STRINGS)
         .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
         .build()
         .writeValueAsString(tree);
@@ -180,6 +181,9 @@ public final class ConfigLoader extends RecordBinder {
   }
 
   private static JsonNode toTree(Object value) {
+    if (value instanceof List<?> list) {
+      return Json.MAPPER.createArrayNode().addAll(list.stream().map(ConfigLoader::toTree).toList());
+    }
     if (!isSection(value.getClass())) {
       return Json.MAPPER.valueToTree(value instanceof Path ? value.toString() : value);
     }

@@ -125,6 +125,19 @@ class ConfigLoaderTest {
     assertThat(ConfigLoader.loadConfig(copy, "test", Config.class, Map.of())).isEqualTo(config);
   }
 
+  @Test
+  void writesPathsInListsAsPathsAndQuotesNumericText() throws IOException {
+    record Listeners(List<Listener> listeners, String label) {}
+    var listener = new Listener(Endpoint.fromIpv4(0x7f000001, 80), directory.resolve("keys/a"));
+    var config = new Listeners(List.of(listener), "007");
+    Path file = directory.resolve("listeners.yaml");
+
+    ConfigLoader.writeConfig(file, config);
+
+    assertThat(ConfigLoader.loadConfig(file, "test", Listeners.class, Map.of())).isEqualTo(config);
+    assertThat(file).content().contains("label: \"007\"");
+  }
+
   private Config loadText(String text, Map<String, String> environment) throws IOException {
     Path file = Files.writeString(directory.resolve("test.yaml"), text);
     return ConfigLoader.loadConfig(file, "test", Config.class, environment);

@@ -3,9 +3,9 @@ package com.sowatch.cli.media;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.client.LoginTokenProvider;
+import com.sowatch.protocol.auth.SecretFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -43,7 +43,7 @@ final class LoginOptions {
 
   private static String readFile(Path file) throws IOException {
     try {
-      return Files.readString(file).strip();
+      return SecretFiles.readSecret(file, String::strip);
     } catch (NoSuchFileException e) {
       throw new IOException("--login-token-file " + file + " does not exist", e);
     }

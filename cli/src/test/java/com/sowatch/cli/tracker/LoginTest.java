@@ -286,6 +286,8 @@ class LoginTest {
                     + file
                     + "; else echo a; fi"))
         .contains("does not grant this title");
+    Files.writeString(file, "\uFEFF" + provider.issueToken("judy") + "\r\n");
+    assertThat(runWatch("--login-token-file=" + file)).contains("does not grant this title");
     assertThat(runWatch("--login-token-command=exit 3")).contains("exited with 3");
     assertThat(runWatch("--slots=0")).contains("Sowatch-Login is missing");
   }

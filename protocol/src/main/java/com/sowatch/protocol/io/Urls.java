@@ -31,6 +31,11 @@ public final class Urls {
     return url.getScheme() + "://" + url.getHost() + (url.getPort() < 0 ? "" : ":" + url.getPort());
   }
 
+  /** Returns {@code SCHEME://HOST[:PORT]} without its scheme's default port. */
+  public static String removeDefaultPort(String origin) {
+    return origin.replaceFirst("^(http://.+):80$|^(https://.+):443$", "$1$2");
+  }
+
   /** Reduces each URL in {@code message} to its origin. It is for messages of libraries. */
   public static String redactUrls(String message) {
     return URL_PATTERN.matcher(message).replaceAll("$1$2");

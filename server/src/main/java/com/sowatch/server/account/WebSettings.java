@@ -3,6 +3,7 @@ package com.sowatch.server.account;
 import com.sowatch.configuration.Default;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
+import com.sowatch.protocol.io.Urls;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,8 @@ public record WebSettings(
               + "'; expected a URL that ends with a slash, whose"
               + " placeholders are {id}, {address}, {label} or {port}");
     }
+    // A browser's Origin header omits a default port.
+    allowedOrigins = allowedOrigins.stream().map(Urls::removeDefaultPort).toList();
     for (String origin : allowedOrigins) {
       if (!origin.matches("\\*|[a-z][a-z0-9+.-]*://[a-z0-9.:\\[\\]_-]+")) {
         throw new IllegalArgumentException(

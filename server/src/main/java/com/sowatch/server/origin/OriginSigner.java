@@ -121,6 +121,10 @@ public final class OriginSigner {
   }
 
   private static String parseQuery(String text) {
+    if (text.contains("#") || text.strip().matches("(?s)https?://.*")) {
+      throw new IllegalArgumentException(
+          "expected only a URL's query, such as token=abc, without #");
+    }
     String query = TitleOrigins.parseUrl("?" + text.strip().replaceFirst("^\\?", "")).getRawQuery();
     Arguments.checkRange("the length of the query", query.length(), 1, 2_048);
     return query;

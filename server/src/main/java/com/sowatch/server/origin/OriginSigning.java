@@ -21,8 +21,12 @@ public record OriginSigning(
     @Default("us-east-1") String s3Region,
     @Nullable Path queryFile) {
   public OriginSigning {
-    if (!String.valueOf(urlPrefix.getScheme()).matches("https?") || urlPrefix.getHost() == null) {
-      throw new IllegalArgumentException("url_prefix must be http(s)://HOST[:PORT][/PATH]");
+    if (!String.valueOf(urlPrefix.getScheme()).matches("https?")
+        || urlPrefix.getHost() == null
+        || urlPrefix.getRawQuery() != null
+        || urlPrefix.getRawPath().endsWith("*")) {
+      throw new IllegalArgumentException(
+          "url_prefix must be http(s)://HOST[:PORT][/PATH], without a query or a final *");
     }
     if ((s3CredentialsFile == null) == (queryFile == null)) {
       throw new IllegalArgumentException("expected either s3_credentials_file or query_file");
@@ -31,7 +35,11 @@ public record OriginSigning(
 
   /** The host must be equal, or a signature could go to one whose name only begins like it. */
   boolean matchesUrl(URI url) {
-    return Urls.formatOrigin(url).equalsIgnoreCase(Urls.formatOrigin(urlPrefix))
-        && url.normalize().getRawPath().startsWith(urlPrefix.getRawPath());
+    return formatCanonicalOrigin(url).equalsIgnoreCase(formatCanonicalOrigin(urlPrefix))
+        && url.normalize().getPath().startsWith(urlPrefix.getPath());
+  }
+
+  private static String formatCanonicalOrigin(URI url) {
+    return Urls.removeDefaultPort(Urls.formatOrigin(url));
   }
 }

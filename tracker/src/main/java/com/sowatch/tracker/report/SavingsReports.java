@@ -57,7 +57,7 @@ public final class SavingsReports {
             Stream.concat(report.rows().stream(), Stream.of(report.total()))
                 .map(row ->
                     new CsvRow(
-                        row,
+                        row.withName(escapeFormula(row.name())),
                         report.start().toString(),
                         report.end().toString(),
                         !report.gaps().isEmpty(),
@@ -71,6 +71,11 @@ public final class SavingsReports {
       String end,
       boolean hasGap,
       long totalPossibleDuplicateBytes) {}
+
+  /** A spreadsheet evaluates a cell with such a first character, even if it is quoted. */
+  private static String escapeFormula(String name) {
+    return name.replaceFirst("^[=+@-]", "'$0");
+  }
 
   private String findTitleName(String label) {
     return label.matches("[0-9]{1,7}")
