@@ -74,8 +74,33 @@ Over the full 240 s, the kept rule had 18.31% against 18.37%, and the same map c
 In `fault-loaded`, seeds 100001 to 100210, no schedule failed without that rule. With it, 100013 and 100067 ended in a lasting overload ([K15](bugs/K15.md)), and none had a violation.
 An unrelated change of ranking failed 100067 too, and the simulator charges the same CPU time either way, so I take it for chance.
 
-**The batch interval** is now 32 ms while a thread is under a quarter busy. At 30 ms, and with the lower thresholds, replication's threads took 0.102 cores in place of 0.127, and list p99 on that busy host was 43 ms in place of 25 to 31.
+**The batch interval** became 32 ms while a thread is under a quarter busy. At 30 ms, and with the lower thresholds, replication's threads took 0.102 cores in place of 0.127, and list p99 on that busy host was 43 ms in place of 25 to 31.
 A thread at 2M is over 40% busy, and a longer interval would break the p99 of 50 ms, so it keeps 20 ms. Threads with different intervals do not share their ticks, which was not measured.
+
+## The whole process
+A second search covered every thread of f9c5b9fa. Three real trackers had one shard of 167,000 viewers and 3,000 servers, on 4 vCPUs of the busy Xeon host. async-profiler took 22,310 samples in 38 s. The serving thread took 22 µs a datagram.
+
+| Share of the processes | Part | Its largest parts |
+|---|---|---|
+| 60% | Serving | Of the thread: system calls 20%, searches of the tries 15%, the JDK's AES-GCM 12% |
+| 19% | Replication: event loop 9, log 7, applying 3 | Sockets, TLS, the sync. Six wake-ups of event loops and four of log threads for each entry |
+| 7% | Compiler | Register allocation 21%; loop optimizations only 9% |
+| 6% | The fleet's description, for the lab's status request every 2 s and for the registry | JSON for each server from each leader, at about 11 µs |
+| 8% | All other timers, pollers and control requests | None above 1%. Savings reports are 0.8%, within the first row |
+
+| Change | Gain by itself | Verdict |
+|---|---|---|
+| 36 ms between batches in place of 32, and only below 20% busy (74fa006a) | `replication/benchmark load 12 32,8000 36,9000`, alternating, without the first pair: 0.433, 0.446, 0.421 and 0.405 cores against 0.413, 0.424, 0.403 and 0.386. That is 5% of replication, or 1% of the trackers | **Kept**, for 4 ms of list p99. It does not apply at 2M |
+| A status parses only the registry entries of servers that no shard knows, and a server's title count is cached (722fbe0c) | The parsing was 0.7% of the samples, and the counting under 0.2%. Not timed | **Kept** |
+| Amazon Corretto Crypto Provider 2.5 (AWS-LC), which bundles its native library | Opening 200 bytes and sealing 130 under a new key, in alternating loops: 2.39, 1.67 and 1.70 µs against the JDK's 1.99, 2.02 and 1.69 | Lost. Netty's tcnative offers TLS but no AEAD call, and [Nettle](serving-thread.md#cipher) needs a system library |
+| The JVM's default inlining | −1% in `tools/benchmark-shard replay`, where equal builds differ by up to 1.5% | No gain, and twice the compiler's work |
+| No unrolling; no safepoints in counted loops; both; five rounds of loop optimization; AVX2 only | +0.2%; −0.2%; −2.6% and 0.0%; −2.5% and −1.7%; −0.1% | Within the noise |
+| Still less inlining | 35% less C2 time, and a replay 4% slower | Lost |
+| Touch a candidate's whole row; also its leaf's lines; also the owners and the sibling leaf | +0.6%; +0.8%; +1.6% and −2.5% | Lost. The digests were equal. These few lines were not committed |
+| A binary form of the fleet's sample | At most 1%, by the profile | Not built: a rolling upgrade would need both forms |
+| JRaft's heartbeat and election timers | 0.05 cores, or 2% at 500,000 | Not built: failure detection depends on them |
+
+I expected the interval to save a ninth of replication, like its share of the entries. Timers and bytes do not fall with it, so it saved half of that.
 
 ## Wrong guesses
 - I expected the shared caches to be cold after each sleep, and that to explain why a real shard takes nearly twice its replay's time. It explains a tenth.

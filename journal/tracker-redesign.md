@@ -61,3 +61,16 @@ Even a shard that never searched would leave 21 µs. The target therefore needs 
 ## With a search at every refresh
 4e74f7c4 alternated with dc6fd203 by the same method: 227,929, 219,830 and 211,957 viewers a core against 90,295, 95,370 and 93,125. **That is 2.36 times, so 2.5 is missed.**
 List p99 was 42 to 43 ms against 33 to 34. No run had a violation. This commit also has savings reports and revocations, whose costs were not timed apart.
+
+## 2M viewers on one machine
+`tools/benchmark-trackers 1 240 60 --protocol-viewer-share 0.95` at f9c5b9fa, on 32 idle vCPUs. Each run had 100,193 full viewers, met the gate, and was valid and without a violation. **Both targets are missed**: 400,000 viewers a core, and a list p99 of 50 ms.
+
+| Viewers a core | List p50; p99; p99.9, ms | Refused | Datagrams a viewer and second | Cores: serving; replication; all | Generator's lag, p99 |
+|---|---|---|---|---|---|
+| 274,800 | 25; 101; 226 | 0.004% | 0.106 | 5.80; 1.07; 7.28 | 18 ms |
+| 262,773 | 26; 759; 8,127 | 0.084% | 0.111 | 5.86; 1.15; 7.61 | 44 ms |
+| 274,863 | 25; 83; 212 | 0.002% | 0.107 | 5.75; 1.08; 7.27 | 6 ms |
+
+The cause of the tail was not isolated. It follows the generator's lag, but trackers also refused 103 to 4,588 requests as overloaded or delayed joins, so some thread was at its limit at times. One such shard alone, 37% busy, had a p99 of 36 ms.
+
+`homes` with the same options gave **no result**: its one run had not ended at a timeout of 420 s, where `steady` takes 330, and it had used 21 cores on average.
