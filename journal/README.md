@@ -149,6 +149,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A review of the checks that changed with explicit founding](replaced-checks-review.md)
 - [An audit of hints, relays and the shared log](audit-hints-and-relays.md)
 - [An audit of the login and the rollout](audit-login-and-rollout.md)
+- [The audit of release 0.4.0](final-audit.md)
 - [Testing diverged histories](testing-diverged-histories.md)
 - [Testing founding, rollbacks and the upgrade](testing-founding-and-upgrade.md)
 - [Testing verified blocks](testing-blocks.md)
