@@ -136,7 +136,7 @@ final class Pacer {
     boolean hasRecovered = updateQueuedCapacity(capacity, elapsedMs) && !isSaturated;
     queueMs = isIdle || hasRecovered ? 0 : Math.clamp(queueMs, 0, BURST_MS + MAX_PACE_MS);
     int paceMs = (int) Math.max(0, queueMs - BURST_MS);
-    double utilization = computeDemand() / capacity;
+    double utilization = computeDemand(load.getPerSecond()) / capacity;
     double stepMs = 1_000 / (MEMBER_LOAD * capacity);
     if (paceMs > Timing.MAX_SHORT_PACE_MS) {
       return new Admission(paceMs, stepMs, 0, 0, utilization, paceMs);
@@ -211,8 +211,8 @@ final class Pacer {
   }
 
   /** Returns the exchanges a second that would arrive without the pace. */
-  private double computeDemand() {
-    return load.getPerSecond() * Math.max(1, (queueMs - BURST_MS) / members.getRoundMs());
+  private double computeDemand(double pacedRate) {
+    return pacedRate * Math.max(1, (queueMs - BURST_MS) / members.getRoundMs());
   }
 
   /**
@@ -231,7 +231,10 @@ final class Pacer {
             ? 1
             : Math.min(1, (double) elapsedMs / DEMAND_WINDOW_MS);
     queuedCapacity = queuedCapacity + weight * (capacity - queuedCapacity);
-    return hasRisen && computeDemand() < JOIN_LOAD * capacity;
+    // In a lull, the current load understates the demand, and a processor seems faster.
+    double meanLoad = viewerRate.getPerSecond() + serverRate.getPerSecond();
+    return hasRisen
+        && computeDemand(Math.max(meanLoad, load.getPerSecond())) < JOIN_LOAD * capacity;
   }
 
   /** Returns the time to answer every viewer once. An excess would idle the resource later. */

@@ -255,8 +255,9 @@ class PacerTest {
     assertThat(admission.paceMs()).isBetween(8_000, 9_500);
   }
 
-  @Test
-  void lullAfterALastingSaturationKeepsThePace() {
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 1_500})
+  void lullAfterALastingSaturationKeepsThePace(int lullCapacity) {
     addMembers(4 * MEMBER_CAPACITY);
     capacity = Double.POSITIVE_INFINITY;
     runSeconds(60, 0);
@@ -264,7 +265,8 @@ class PacerTest {
     for (long nowMs = 60_100; nowMs <= 80_000; nowMs += 100) {
       boolean isSaturated = nowMs <= 75_000;
       sample.exchangeCount = isSaturated ? 100 : 5;
-      admission = pacer.addSample(sample, 1_000, isSaturated, nowMs);
+      admission =
+          pacer.addSample(sample, nowMs < 79_000 ? 1_000 : lullCapacity, isSaturated, nowMs);
     }
 
     assertThat(admission.paceMs()).isGreaterThan(10_000);
