@@ -55,7 +55,11 @@ public final class AdmissionController {
   private static final int MAX_EXCESS_GAP_MS = 5_000;
 
   private static final int STARVATION_HOLD_MS = 5_000;
+  private static final int BUSY_HOLD_MS = 500;
   private static final double MAX_FOLLOWER_WORK_SHARE = 0.02;
+
+  /** The longest interval of a viewer, and its first return. */
+  static final int REDIRECT_MS = 25_000;
 
   private final LoadMeter meter;
   private final TrackerCapacity node;
@@ -71,6 +75,9 @@ public final class AdmissionController {
 
   /** Retries after a saturated processor or a slow commit are no sign of a packet limit. */
   private long retriesExplainedUntilMs = Long.MIN_VALUE;
+
+  /** Until then, the clients of a shard that this thread has led still come here first. */
+  private long redirectEndMs = Long.MIN_VALUE;
 
   // The first and the latest of a series of registrations that exceeded the allowance.
   private long excessStartMs;
@@ -214,16 +221,23 @@ public final class AdmissionController {
     if (meter.detectStarvation(cpuMs, nowMs) && node.hasProcessorShortage()) {
       node.starvedUntilMs = nowMs + STARVATION_HOLD_MS;
     }
+    if (meter.wasWindowBusy()) {
+      node.busyUntilMs = nowMs + BUSY_HOLD_MS;
+    }
+  }
+
+  public void recordLeadershipEnd(long nowMs) {
+    redirectEndMs = nowMs + REDIRECT_MS;
   }
 
   /**
    * Returns whether a thread that leads no shard must discard its datagrams. They are the retries
    * that overloaded leaders have dropped, and redirecting them would take those leaders' CPU time.
-   * After a change of leaders, clients need the redirects.
+   * A former leader's are first attempts, which need their redirects.
    */
   public boolean isFollowerShed(long nowMs) {
-    return nowMs < node.starvedUntilMs
-        && nowMs >= node.staleRoutesEndMs
+    return nowMs < Math.min(node.starvedUntilMs, node.busyUntilMs)
+        && nowMs >= redirectEndMs
         && meter.getWorkShare() > MAX_FOLLOWER_WORK_SHARE;
   }
 

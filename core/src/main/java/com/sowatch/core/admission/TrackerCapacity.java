@@ -8,9 +8,6 @@ import java.util.function.IntSupplier;
  * time of the whole process. Thread-safe.
  */
 public final class TrackerCapacity {
-  /** The longest interval of a viewer, and its first return. */
-  static final int STALE_ROUTE_MS = 25_000;
-
   public final SendThrottle sendThrottle = new SendThrottle();
   final RetryQuota retryQuota;
   private final PacketLimitEstimator estimator;
@@ -23,8 +20,8 @@ public final class TrackerCapacity {
   /** Until then, a thread that leads a shard counts as short of CPU time. */
   volatile long starvedUntilMs = Long.MIN_VALUE;
 
-  /** Until then, clients still come with the route from before a change of leaders. */
-  volatile long staleRoutesEndMs = Long.MIN_VALUE;
+  /** Until then, such a thread counts as busy. An idle one can use what followers redirect. */
+  volatile long busyUntilMs = Long.MIN_VALUE;
 
   private double fixedLimit = Double.POSITIVE_INFINITY;
 
@@ -51,10 +48,6 @@ public final class TrackerCapacity {
   /** Sets the source of whether there are fewer processors than serving threads. */
   public synchronized void setProcessorShortage(BooleanSupplier newHasProcessorShortage) {
     hasProcessorShortage = newHasProcessorShortage;
-  }
-
-  public void recordLeaderChange(long nowMs) {
-    staleRoutesEndMs = nowMs + STALE_ROUTE_MS;
   }
 
   synchronized boolean hasProcessorShortage() {

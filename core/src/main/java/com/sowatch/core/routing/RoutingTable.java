@@ -1,10 +1,8 @@
 package com.sowatch.core.routing;
 
-import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,16 +30,6 @@ public record RoutingTable(
 
   public RoutingTable(TrackerDirectory directory, Map<Integer, TitleSplit> splits) {
     this(directory, splits, null, directory.getShardCount());
-  }
-
-  /** Returns whether each shard that both tables have is led by the same tracker. */
-  public boolean hasSameLeaders(RoutingTable other) {
-    return IntStream.range(0, Math.min(directory.getShardCount(), other.directory.getShardCount()))
-        .allMatch(shardId -> getLeader(shardId).equals(other.getLeader(shardId)));
-  }
-
-  private Endpoint getLeader(int shardId) {
-    return directory.shardReplicas().get(shardId).getFirst();
   }
 
   public int findShard(int titleId, long localityKey) {

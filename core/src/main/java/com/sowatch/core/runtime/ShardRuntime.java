@@ -149,6 +149,9 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   }
 
   public void stopLeadership(int shardId) {
+    if (getLedShardIds().contains(shardId)) {
+      admission.recordLeadershipEnd(scheduler.readMs());
+    }
     Stream.of(leaders).filter(leader -> leader.shardId == shardId).forEach(ShardLeader::endTerm);
     leaders =
         Stream.of(leaders).filter(leader -> leader.shardId != shardId).toArray(ShardLeader[]::new);

@@ -125,8 +125,20 @@ class AdmissionControllerTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "0, true"})
-  void followerIsNotShedWhileClientsLookForANewLeader(int remainingMs, boolean isShed) {
-    node.recordLeaderChange(1_000 + remainingMs - TrackerCapacity.STALE_ROUTE_MS);
+  void formerLeaderIsNotShedWhileItsClientsStillCome(int remainingMs, boolean isShed) {
+    var followerMeter = new LoadMeter(_ -> {}, 0);
+    var follower = new AdmissionController(followerMeter, node, new SplittableRandom(2), 0);
+    meter.recordBusyTime(500);
+    meter.recordBusyTime(1_000);
+    controller.recordCpuTime(500, 1_000);
+    follower.recordLeadershipEnd(1_000 + remainingMs - AdmissionController.REDIRECT_MS);
+    followerMeter.recordBusyTime(100);
+
+    assertThat(follower.isFollowerShed(1_000)).isEqualTo(isShed);
+  }
+
+  @Test
+  void followerIsNotShedOnceTheLeaderIsIdle() {
     var followerMeter = new LoadMeter(_ -> {}, 0);
     var follower = new AdmissionController(followerMeter, node, new SplittableRandom(2), 0);
     meter.recordBusyTime(500);
@@ -134,7 +146,10 @@ class AdmissionControllerTest {
     controller.recordCpuTime(500, 1_000);
     followerMeter.recordBusyTime(100);
 
-    assertThat(follower.isFollowerShed(1_000)).isEqualTo(isShed);
+    meter.recordIdleTime(2_000);
+    controller.recordCpuTime(500, 2_000);
+
+    assertThat(follower.isFollowerShed(2_000)).isFalse();
   }
 
   private void assertNoPacketLimit() {

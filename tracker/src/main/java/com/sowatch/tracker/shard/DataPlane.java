@@ -138,11 +138,8 @@ public final class DataPlane implements AutoCloseable {
   }
 
   public synchronized void setRouting(RoutingTable routing) {
-    RoutingTable previous = node.context.routing;
-    if (previous == null) {
+    if (node.context.routing == null) {
       confirmationDeadlineMs = MonotonicClock.readMs() + CONFIRMATION_TIMEOUT_MS;
-    } else if (!routing.hasSameLeaders(previous)) {
-      node.context.capacity.recordLeaderChange(MonotonicClock.readMs());
     }
     node.context.heap.recordRouting(routing, MonotonicClock.readMs());
     node.context.routing = routing;
