@@ -5,7 +5,6 @@ import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.tracker.control.IsolationDetector.ClientContact;
 import com.sowatch.tracker.shard.DataPlane;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -74,13 +73,20 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
                 report -> report.problem().isEmpty() && report.unreachableShardIds().isEmpty());
   }
 
-  /** Returns whether no replica or leadership is moving or due to move, and no node is settling. */
+  /**
+   * Returns whether no replica or leadership is moving or due to move, and no node is settling
+   * under load.
+   */
   public boolean isBalanced() {
     return layout.addition() == null
         && layout.groups().stream().noneMatch(Placement::isChanging)
         && new ReplicaPlanner(this, Set.of()).planLayout().equals(layout)
-        && reports.values().stream().noneMatch(report -> report.load().isSettling())
+        && !(hasLoad(NodeLoad::isSettling) && hasLoad(NodeLoad::isBusy))
         && LeaderPlanner.planMoves(this).isEmpty();
+  }
+
+  private boolean hasLoad(Predicate<NodeLoad> condition) {
+    return reports.values().stream().map(NodeReport::load).anyMatch(condition);
   }
 
   boolean isVoting(int nodeId, Placement group) {
@@ -234,18 +240,15 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
   }
 
   /**
-   * Returns whether a node has an idle thread for the shard, and carries as many as the leaving
-   * leader or has never been overloaded. To spare it for a brief saturation or a past overload
-   * would give all of the leader's shards to one other node.
+   * Returns whether a node has an idle thread for the shard, and has not lost all its shards to an
+   * overload. To spare it for a brief saturation or a past overload would give all of a leaving
+   * leader's shards to one other node.
    */
   private boolean canShareHandover(int nodeId, Placement group) {
     NodeLoad load = getLoad(nodeId);
-    List<Integer> leaderIds = findShardLeaderIds();
     return NodeLoad.sumRates(load.getThread(layout.groups().indexOf(group))) == 0
         && load.overloadedIndexes().isEmpty()
-        && (load.overloadCost() == 0
-            || Collections.frequency(leaderIds, nodeId)
-                >= Collections.frequency(leaderIds, findLeaderId(group)));
+        && (load.overloadCost() == 0 || findShardLeaderIds().contains(nodeId));
   }
 
   /** Returns whether the leader's load explains why its commits are late or its clients silent. */

@@ -28,10 +28,6 @@ final class LoadHistory {
   /** Until then, it lacks about a fifth of its capacity, which another node's restart may need. */
   static final int SETTLING_SAMPLE_COUNT = 30;
 
-  // A node with less load has capacity to spare even then.
-  private static final double MIN_SETTLING_RATE = 250;
-  private static final double MIN_SETTLING_UTILIZATION = 0.2;
-
   private static final int WINDOW_SAMPLE_COUNT = 10;
 
   /**
@@ -63,8 +59,8 @@ final class LoadHistory {
     List<Set<Integer>> newShardIds =
         samples.stream().map(sample -> sample.exchangesPerSecondByShardId().keySet()).toList();
     boolean isCold = leaderSampleCount <= COLD_SAMPLE_COUNT;
-    if (leaderSampleCount <= SETTLING_SAMPLE_COUNT
-        && newShardIds.stream().anyMatch(ids -> !ids.isEmpty())) {
+    boolean isLeading = newShardIds.stream().anyMatch(ids -> !ids.isEmpty());
+    if (isLeading && leaderSampleCount <= SETTLING_SAMPLE_COUNT) {
       leaderSampleCount++;
     }
     if (isCold || !newShardIds.equals(shardIds)) {
@@ -97,11 +93,7 @@ final class LoadHistory {
     if (!isCold) {
       updateMeanCost(samples);
     }
-    boolean isSettling =
-        leaderSampleCount <= SETTLING_SAMPLE_COUNT
-            && means.stream().mapToDouble(NodeLoad::sumRates).sum() >= MIN_SETTLING_RATE
-            && means.stream().mapToDouble(ThreadLoad::utilization).sum()
-                >= MIN_SETTLING_UTILIZATION;
+    boolean isSettling = isLeading && leaderSampleCount <= SETTLING_SAMPLE_COUNT;
     return new NodeLoad(means, overloadedIndexes, overloadCost, meanCost, isSettling);
   }
 

@@ -12,7 +12,7 @@ import java.util.Objects;
  * @param overloadedIndexes the threads that were overloaded for much of that time
  * @param overloadCost the cost in the node's last overload; 0 if that is no longer relevant
  * @param meanCost over all threads and about the last minute in which the node was busy; or 0
- * @param isSettling whether the process is busy, and has led too briefly to have its full capacity
+ * @param isSettling whether the process leads, but has led too briefly to have its full capacity
  */
 public record NodeLoad(
     List<ThreadLoad> threads,
@@ -21,6 +21,9 @@ public record NodeLoad(
     double meanCost,
     Boolean isSettling) {
   static final NodeLoad IDLE = new NodeLoad(List.of(ThreadLoad.IDLE), List.of(), 0, 0, false);
+
+  private static final double MIN_BUSY_RATE = 250;
+  private static final double MIN_BUSY_UTILIZATION = 0.2;
 
   public NodeLoad {
     isSettling = Objects.requireNonNullElse(isSettling, false); // dc6fd203 does not send it.
@@ -60,6 +63,12 @@ public record NodeLoad(
   /** Unlike {@link #isOverloaded}, this needs no history since the node's shards last changed. */
   boolean isSaturated() {
     return findBusiestThread().utilization() >= LoadHistory.OVERLOAD_UTILIZATION;
+  }
+
+  /** Below this load, even a node that is settling could carry another's shards too. */
+  boolean isBusy() {
+    return sumRates() >= MIN_BUSY_RATE
+        && threads.stream().mapToDouble(ThreadLoad::utilization).sum() >= MIN_BUSY_UTILIZATION;
   }
 
   double sumRates() {
