@@ -46,12 +46,10 @@ class ClientFaultTest {
   void faultTakesEffectAndDeliveryRecovers(String event) throws IOException {
     List<Measurements> runs = runTimeline("[{at: %ds, event: %s}]".formatted(FAULT_SECOND, event));
 
-    Measurements actual = runs.getFirst();
-    Measurements expected = faultFreeRuns.getFirst();
-    assertThat(countFailedTransfers(actual, 5))
-        .isGreaterThan(1.5 * countFailedTransfers(expected, 5));
-    assertThat(countFailedTransfers(actual, 20))
-        .isGreaterThan(1.2 * countFailedTransfers(expected, 20));
+    assertThat(countFailedTransfers(runs, 5))
+        .isGreaterThan(1.5 * countFailedTransfers(faultFreeRuns, 5));
+    assertThat(countFailedTransfers(runs, 20))
+        .isGreaterThan(1.2 * countFailedTransfers(faultFreeRuns, 20));
     assertRecovery(runs);
   }
 
@@ -77,9 +75,12 @@ class ClientFaultTest {
     assertThat(directCount / SEED_COUNT).isLessThan(10);
   }
 
-  private static double countFailedTransfers(Measurements measurements, int seconds) {
-    return sumSeconds(
-        measurements, Metric.INCOMPLETE_TRANSFERS, FAULT_SECOND, FAULT_SECOND + seconds);
+  /** One run has about 30 without a fault, which is too few to compare. */
+  private static double countFailedTransfers(List<Measurements> runs, int seconds) {
+    return runs.stream()
+        .mapToDouble(run ->
+            sumSeconds(run, Metric.INCOMPLETE_TRANSFERS, FAULT_SECOND, FAULT_SECOND + seconds))
+        .sum();
   }
 
   /** Returns a run for each seed from 1 on. */
