@@ -110,6 +110,12 @@ final class LeaderSearch {
     alternateIndex = 0;
   }
 
+  /** If a round has ended before its sweep, asks the leader next. */
+  void endSweep() {
+    isAskingAlternate &= !isSweeping;
+    isSweeping = false;
+  }
+
   /** Returns whether the route names another leader than the presumed one. */
   boolean isLeaderOutdated() {
     return !route.replicas().get(0).equals(leader);

@@ -128,9 +128,9 @@ final class SendSchedule {
     return paceMs > 0;
   }
 
-  /** Returns whether the latest datagram began the round at the first time to return. */
-  boolean hasJustReturned() {
-    return returnNumber == 1 && attemptCount == 1;
+  /** Returns whether the latest datagram began the round at the return with {@code number}. */
+  boolean hasJustReturned(int number) {
+    return returnNumber == number && attemptCount == 1;
   }
 
   /** Returns when the latest datagram counts as lost. */

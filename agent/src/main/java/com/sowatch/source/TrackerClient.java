@@ -410,15 +410,18 @@ public final class TrackerClient {
     }
     int replyTimeoutMs = schedule.getReplyTimeoutMs(exchange.purpose().isListRequest());
     schedule.onSent(random, nowMs);
-    if (schedule.hasJustReturned() && !schedule.isSparse()) {
+    if (schedule.hasJustReturned(1) && !schedule.isSparse()) {
       link.search.startSweep();
+    } else if (schedule.hasJustReturned(2)) {
+      // Starved trackers answer only for the shards that they lead, and this is the last attempt.
+      link.search.endSweep();
     }
     schedule.setTimeoutMs(
         nowMs + replyTimeoutMs + (link.search.isElectionPossible() ? ELECTION_MS : 0));
     Endpoint target = link.search.selectTarget(directory, random);
     // Trackers take a list request's retry for current loss, unless its echo is old.
     boolean isLossPast =
-        isSource && schedule.hasJustReturned() && exchange.purpose().isListRequest();
+        isSource && schedule.hasJustReturned(1) && exchange.purpose().isListRequest();
     transport.send(target, exchange.withRetry(link.search.isRetryingLeader() && !isLossPast));
   }
 

@@ -30,6 +30,17 @@ class SendScheduleTest extends TrackerClientFixture {
   }
 
   @Test
+  void lastReturnAsksTheLeaderIfItsSuccessorIsSilentToo() {
+    returnDelayMs = 3_800;
+    registerLink();
+    sent.clear();
+
+    runFor(INTERVAL_MS + 2 * returnDelayMs);
+
+    assertThat(listTargetIndexes()).containsExactly(0, 0, 1, 0);
+  }
+
+  @Test
   void echoAdvancesUntilTheFirstReturnSoThatAnotherLossIsSurvived() {
     returnDelayMs = 8_000;
     registerLink();
