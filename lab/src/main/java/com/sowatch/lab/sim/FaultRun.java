@@ -30,7 +30,11 @@ public record FaultRun(
 
   /** Runs {@code base} with the faults of {@code seed}, on the calling thread. */
   public static FaultRun runSchedule(Scenario base, long seed) {
-    Scenario scenario = FaultSchedule.addFaults(base, seed);
+    return runTimeline(FaultSchedule.addFaults(base, seed), seed);
+  }
+
+  /** Runs a scenario that has its faults already, in the world of {@code seed}. */
+  static FaultRun runTimeline(Scenario scenario, long seed) {
     Measurements measurements;
     List<String> overloads = List.of();
     try {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,6 +59,22 @@ class FaultScheduleTest {
   @Test
   void overloadEndsAfterACrowdHasJoinedDuringFaults() throws IOException {
     assertLoadedSchedulesPass(100_067, 100_137, 100_200);
+  }
+
+  /** Which worlds fail changes with the ranking, so this stops at the first of many. */
+  @ExpectedFailure("K15")
+  @Test
+  void overloadEndsInEveryWorldOfATimelineWithACrowdDuringLoss() throws IOException {
+    Scenario base = ScenarioLoader.loadScenario(Path.of("../scenarios/fault-loaded.yaml"));
+    Scenario scenario = FaultSchedule.addFaults(base, 100_013);
+
+    assertThat(
+            LongStream.rangeClosed(1, 100)
+                .mapToObj(seed -> FaultRun.runTimeline(scenario, seed).failures())
+                .filter(failures ->
+                    failures.stream().anyMatch(text -> text.startsWith("lasting overload")))
+                .findFirst())
+        .isEmpty();
   }
 
   private static void assertLoadedSchedulesPass(long... seeds) throws IOException {
