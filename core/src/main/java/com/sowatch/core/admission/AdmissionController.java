@@ -55,7 +55,6 @@ public final class AdmissionController {
   private static final int MAX_EXCESS_GAP_MS = 5_000;
 
   private static final int STARVATION_HOLD_MS = 5_000;
-  private static final int BUSY_HOLD_MS = 500;
   private static final double MAX_FOLLOWER_WORK_SHARE = 0.02;
 
   /** The longest interval of a viewer, and its first return. */
@@ -221,9 +220,6 @@ public final class AdmissionController {
     if (meter.detectStarvation(cpuMs, nowMs) && node.hasProcessorShortage()) {
       node.starvedUntilMs = nowMs + STARVATION_HOLD_MS;
     }
-    if (meter.wasWindowBusy()) {
-      node.busyUntilMs = nowMs + BUSY_HOLD_MS;
-    }
   }
 
   public void recordLeadershipEnd(long nowMs) {
@@ -236,7 +232,7 @@ public final class AdmissionController {
    * A former leader's are first attempts, which need their redirects.
    */
   public boolean isFollowerShed(long nowMs) {
-    return nowMs < Math.min(node.starvedUntilMs, node.busyUntilMs)
+    return nowMs < node.starvedUntilMs
         && nowMs >= redirectEndMs
         && meter.getWorkShare() > MAX_FOLLOWER_WORK_SHARE;
   }

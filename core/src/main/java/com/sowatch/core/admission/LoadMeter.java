@@ -35,7 +35,6 @@ public final class LoadMeter {
   private long windowStartMs;
   private long windowStartCpuMs;
   private int windowBusyMs;
-  private boolean wasWindowBusy;
 
   public LoadMeter(IntConsumer busyListener, long nowMs) {
     this.busyListener = busyListener;
@@ -101,20 +100,13 @@ public final class LoadMeter {
     if (nowMs - windowStartMs < STARVATION_WINDOW_MS) {
       return false;
     }
-    wasWindowBusy = windowBusyMs > MIN_STARVED_BUSY_SHARE * (nowMs - windowStartMs);
     boolean isStarved =
-        wasWindowBusy && cpuMs - windowStartCpuMs < MAX_STARVED_CPU_SHARE * windowBusyMs;
+        windowBusyMs > MIN_STARVED_BUSY_SHARE * (nowMs - windowStartMs)
+            && cpuMs - windowStartCpuMs < MAX_STARVED_CPU_SHARE * windowBusyMs;
     windowStartMs = nowMs;
     windowStartCpuMs = cpuMs;
     windowBusyMs = 0;
     return isStarved;
-  }
-
-  /**
-   * Returns whether the thread was busy for most of the last window of {@link #detectStarvation}.
-   */
-  boolean wasWindowBusy() {
-    return wasWindowBusy;
   }
 
   /** Returns the share of wall time spent on requests, without late wake-ups. */

@@ -20,9 +20,6 @@ public final class TrackerCapacity {
   /** Until then, a thread that leads a shard counts as short of CPU time. */
   volatile long starvedUntilMs = Long.MIN_VALUE;
 
-  /** Until then, such a thread counts as busy. An idle one can use what followers redirect. */
-  volatile long busyUntilMs = Long.MIN_VALUE;
-
   private double fixedLimit = Double.POSITIVE_INFINITY;
 
   public TrackerCapacity(long nowMs) {

@@ -137,21 +137,6 @@ class AdmissionControllerTest {
     assertThat(follower.isFollowerShed(1_000)).isEqualTo(isShed);
   }
 
-  @Test
-  void followerIsNotShedOnceTheLeaderIsIdle() {
-    var followerMeter = new LoadMeter(_ -> {}, 0);
-    var follower = new AdmissionController(followerMeter, node, new SplittableRandom(2), 0);
-    meter.recordBusyTime(500);
-    meter.recordBusyTime(1_000);
-    controller.recordCpuTime(500, 1_000);
-    followerMeter.recordBusyTime(100);
-
-    meter.recordIdleTime(2_000);
-    controller.recordCpuTime(500, 2_000);
-
-    assertThat(follower.isFollowerShed(2_000)).isFalse();
-  }
-
   private void assertNoPacketLimit() {
     assertThat(node.addSample(new TrafficSample(), 20_000).joinAllowance())
         .isEqualTo(Integer.MAX_VALUE);
