@@ -134,6 +134,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A shard's state in flat tables](flat-tables.md)
 - [Running on many machines](scale.md)
 - [A network device that drops replies](send-throttle.md)
+- [The load tests, run by a model that did not write the pacing](load-retest.md)
 - [Moves that saturate a network](busy-moves.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [The baseline commit](baseline.md)
@@ -182,11 +183,11 @@ One file for each design decision: the problem, every option with its numbers, a
 - [local-subnets: viewers behind one public address connect locally only by multicast](bugs/local-subnets.md)
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
-- [slow-commit-retries: after slow commits, viewers take over 3 s to find a successor](bugs/slow-commit-retries.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 
 ### Fixed
 
+- [slow-commit-retries: after slow commits, viewers take over 3 s to find a successor](bugs/slow-commit-retries.md)
 - [launch-inputs: small misreadings of the launch's files and settings](bugs/launch-inputs.md)
 - [published-page: `publish URL` confirms a sign-in page as the film](bugs/published-page.md)
 - [restarted-snapshot: a slow follower's snapshot downloads never finish under overload](bugs/restarted-snapshot.md)

@@ -37,3 +37,14 @@ A combined request on the descriptor's path would evade a login on `/v1/credenti
 ## What is left
 Below 200 joins a second for a title, each asks a tracker for the nearest servers, which is about 40% of the remaining time. Avoiding that needs the network map in the account service.
 The crowd was not repeated on many machines, so its p99.9 is unknown.
+
+## Measured again
+Real processes on two cores of a busy machine, with the clients, a tracker and a server on the same two.
+
+| Measure | Runs |
+|---|---|
+| `benchmark-joins`, first minute, dc6fd203 | 7.96, 8.94, 8.47 ms |
+| The same client against this release, alternating | 4.45, 4.65, 4.69 ms: **54%**, where half is the target |
+| `benchmark-crowd`, 4,000 whole joins in 60 s | None failed; 4.3 to 4.4 ms of the account service; p50 0.13, 2.5, 2.3 s; **p99.9 10.5, 11.6, 13.9 s** |
+
+Against the 9.8 ms of the earlier client with two connections, the share is 47%. The crowd's times show two saturated cores, and say nothing about 200,000 joins, which were not run.

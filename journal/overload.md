@@ -73,13 +73,13 @@ A refusal costs about 70% of an exchange, and under a packet limit all of it, so
 | Above 97.5% for more than a burst of 1 s | Every reply to a viewer carries `pace_ms`: the length of a virtual queue that drains at that rate. Up to 6 s, repairs still pass, and a few joins unless a crowd waits. A peer is unlisted for the part of its pace above 15 s. Servers are never paced. Before any pace, the interval of peers without a demand grows by up to 4 s |
 | Late commits | From 2 s, every exchange is refused. After 8 s above 1 s, the shard moves to another tracker, if one is healthy |
 
-`AdmissionController` makes these decisions. A saturated thread serves the newest datagrams first, gives servers every second turn, and discards those older than 3 s without decrypting them.
+`AdmissionController` makes these decisions. A saturated thread serves the newest datagrams first, gives servers every second turn, serves one viewer's burst last and in order, and discards those older than 3 s without decrypting them.
 
 Replication comes before clients. Serving threads have a higher nice value, and their replies a lower priority in the network queue. If the network device drops outgoing packets, replies are held to the rate that it carries, and excess requests are discarded. A process whose threads wait for a processor also saves what no pace can:
 
 | Wait | Response |
 |---|---|
-| Of a busy leader's thread, with fewer processors than serving threads | Threads that lead nothing discard most viewers' datagrams |
+| Of a busy leader's thread, with fewer processors than serving threads | Threads that lead nothing discard most viewers' datagrams, except for 25 s after they have led |
 | From 5 ms | Batches take up to 8 times as long, and periodic tasks run less often |
 | From 10 ms, under a quota of up to half a core | All threads move to one processor, where their priorities apply |
 | From 20 ms | Timeouts for trackers that are still running grow by up to 10 s |

@@ -116,4 +116,6 @@ The control leader polls every tracker twice a second, and applies these rules i
 | A replica that catches up | Gets snapshots and old entries at up to 25 MB/s from each tracker, or a quarter of that while its device drops packets |
 | A shard with 5,000 exchanges a second | Its optional moves [wait for earlier ones, and for an overload to last](busy-moves.md) |
 | An overloaded thread | After 5 of 10 s above 80% or paced, and 8 s after any election, loses a shard to a replica that is predicted to be 20 points lower. The tracker is tried again after 10 minutes. Each failed retry doubles the wait |
+| A stopping tracker | Hands its shards over so that the others' exchange rates are even, to the successors if that is nearly as good |
+| A tracker's first 30 s as a leader | The cluster is not balanced meanwhile, if any tracker is busy |
 | Successors | Each leader's is chosen every 15 s by exchange rate and by CPU time for each exchange, so that the loss of any tracker or zone loads the survivors evenly, and overloads no serving thread if possible. It is second in clients' routes |

@@ -61,5 +61,6 @@ The changes were chosen on these timelines. Of seeds 100001 to 100100, one faile
 
 **What remains.** All three remaining failures have the timeline of 100013. In the two that were traced, the admitted viewers' demand is at the tracker's true limit, a sixth of it refused joins, and the pace stays at 4 to 5 s.
 Many repeated joins, which are never refused, arrive during its 18% of loss; whether they cause the excess was not tested. Which seeds fail changes with any change of the ranking, so no expected failure can pin one.
+`FaultScheduleTest.overloadEndsInEveryWorldOfATimelineWithACrowdDuringLoss` therefore runs that timeline in up to 100 worlds, and stops at the first lasting overload. On two builds, 1 of 12 and 1 of 8 worlds had one; four other timelines had none in 36.
 
 **Tests.** `HeldExchangesTest.slightExcessOfPeersWithoutADemandPacesNobody`, `PacerTest.waitingCrowdReplacesNoViewerUnderAShortPace`, `saturationOfOneRoundNearTheCapacityStopsOnlyTheJoins` and `paceThatDelaysNoMemberEndsSoonAfterTheSaturation`, and the six loaded seeds of `FaultScheduleTest`.

@@ -33,5 +33,6 @@ The large runs were not repeated. A survivor at its network's limit is a matter 
 Two filters that skewed the successors are gone ([capacity-rule.md](../capacity-rule.md)). Neither was tried at a large size.
 
 `load/restart_at_half_load` and its variant are expected failures too: see [large-clusters.md](../large-clusters.md#restarts-and-a-kill-at-half-load).
+After [four fixes](../load-retest.md#rolling-restarts-at-half-load), one rolling restart expired no source, but raised the server share by 1.2 points and took 8 s too long.
 
 **Test.** `OverloadTest.successorWithLateCommitsExpiresNoSource`, an expected failure. `successorWithLateCommitsLeavesNoViewerWithoutASource` checks the promises in that run, which the expected failure would mask.
