@@ -152,3 +152,27 @@ viewers, sessions and routers. `bytes` ran once for each seed on 7 AMD EPYC virt
 
 No run violated a promise. Seed 2's is void, because one machine's round trip was 3.7 ms too long. `sim` understates each share by 1.6 to 3.6 points;
 [nat-lab.md](nat-lab.md) has what is known of the cause. The links between ISPs were never full.
+
+## With relays, on one machine
+`bytes-homes.yaml` on 6 cores of a machine with a load average of 40 to 150, one run each. No run was void, and none had a late piece or a violation. Each cell is `sim` / `bytes`.
+
+| Seed; scale; viewers | Delivery cost | From servers | Relayed | Fetch time p90, ms | Paths tried |
+|---|---|---|---|---|---|
+| 1; 0.15; 49. Before [the last change of ranking](slot-shortfalls.md) | 86.4 / 85.5 | 34.9 / 35.1 | 3.2 / 4.1 | 1,727 / 1,839 | 64 / 93 |
+| 2; 0.2; 49 | 75.4 / 81.1 | 17.6 / 24.3 | 4.3 / 2.7 | 1,655 / 1,951 | 92 / 115 |
+| 3; 0.2; 84 | 60.6 / 73.1 | 18.1 / 23.7 | 4.0 / 2.9 | 1,655 / 1,911 | 127 / 240 |
+| 2, with a simulation on the same cores | 75.4 / 88.2 | 17.6 / 27.3 | 4.3 / 2.5 | 1,655 / 1,999 | 92 / 112 |
+| 3, the same | 60.6 / 76.8 | 18.1 / 26.9 | 4.0 / 3.6 | 1,655 / 1,983 | 127 / 264 |
+
+**The target of 1.5 points is missed on seeds 2 and 3.** It is not only chance: tracker round trips from 24 to 36 ms move `sim` between 73.7 and 77.6 on seed 2, and between 60.2 and 62.2 on seed 3.
+
+**Slower transfers are enough to explain it.** A window is sized for the uplink's rate, and real transfers took 15 to 18% longer at p90. `sim` shows the same effects when 93% of the uploaders always deliver less than they state:
+
+| Delivered share of the rate | Cost, seeds 2; 3 | Fetch time p90, ms | Paths tried |
+|---|---|---|---|
+| 95% | 75.6; 61.1 | 1,807; 1,735 | 74; 151 |
+| 90% | 74.1; 64.1 | 1,799; 1,823 | 100; 188 |
+| 80% | 86.4; 71.8 | 2,023; 2,063 | 148; 239 |
+
+Why they are slower was not separated: QUIC's start, the emulated network, cold JVMs or the busy machine. Cold JVMs are likely on seed 3, whose first scored minute cost 60.8 / 82.6 and its second 60.3 / 62.2.
+Seed 2 has the opposite order: 84.9 / 85.7, and then 65.7 / 76.4. `homes`, where most uplinks are idle, cannot be run in this mode.

@@ -77,3 +77,18 @@ The three worst have at most half a slot for each viewer, and views of 4 minutes
 
 In 42 and 48 the idle leases are the size of the loss. The baseline fills that time by trying busy peers, which the slot promise forbids. Part of it is the rounding to whole pieces in a frame, which the promise does not require.
 In 56 the cause is the handover between shards, as in the tuning seeds 24 and 25. **The promise does not require that, and it is not fixed.** The causes of the losses on tuning seeds 27 (6.7) and 40 (7.7) were not measured; both have returning devices and views of 3 minutes.
+
+## Third round
+The product was run again on seeds 41 to 60 after [the last change of ranking](slot-shortfalls.md), against the baseline's runs of the second round. Seed 56 had been among that change's checks.
+It is cheaper in 14, and by 0.6 points at the median; its server share is 0.6 higher. The differences in cost, in order:
+-12.8, -6.8, -5.8, -5.6, -5.2, -4.5, -4.1, -3.0, -2.3, -0.7, -0.5, -0.4, -0.3, -0.2, 0.9, 1.0, 2.2, 4.2, 5.4, 6.2.
+
+**Two losses stay above 5 points.** Each was run once more without the part that the slot promise does not require:
+
+| Seed | Loss | Change | Loss then |
+|---|---|---|---|
+| 48 | 5.4 | Bitrates of 2, 6 and 8 Mbit/s for both policies, which are whole pieces in a frame | 4.7 |
+| 56 | 6.2 | One shard | 3.0 |
+
+So rounding is a small part of seed 48's loss. The census above puts the rest in leases that are idle, which the baseline fills by trying busy peers and the promise forbids; a run without the promise was not made to confirm it.
+Half of seed 56's loss is the handover between shards, which the promise does not require. It is not fixed.

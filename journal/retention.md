@@ -8,7 +8,7 @@ A shard counts the online copies of each block of 32 pieces, in each ISP and in 
 
     ISP's fetch rate x 0.55^(other copies in the ISP)  +  0.8 x total fetch rate x 0.55^(other copies anywhere)
 
-The second term is a server outside the ISP. An open peer also counts the viewers that reach only open peers, against the open copies. Peers that most viewers cannot
+The factor [later became](slot-shortfalls.md) 0.45, and 0.62 for titles that need several slots. The second term is a server outside the ISP. An open peer also counts the viewers that reach only open peers, against the open copies. Peers that most viewers cannot
 reach are no copies, and those without slots get no values. An ISP's demand starts as its share of the title's, and follows its own fetches after about 1,500, so a regional title is valued where it is watched.
 
 - **The device decides**, from logarithmic values that are comparable across shards. Eviction orders from the tracker would need one shard to know all of a device's titles.

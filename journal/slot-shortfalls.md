@@ -66,3 +66,13 @@ Elsewhere the changes do little. With the throwaway switches and 60 s scored, 50
 `ClientFaultTest` required fewer than 10 direct pieces in the last 30 s of one run, with 5% of the datagrams lost. Its case `change_viewer_addresses` went from 8 to 15.
 A trace showed about seven viewers, mostly in their first pieces, 90 s after the fault. Direct pieces from second 60 to 150, summed over seeds 1 to 20, were 162 before and 184 after with the fault, and 158 and 149 without it;
 single runs without the fault had 0 to 7 in the last 30 s. So the count of one run is mostly chance. The limit of 10 now applies to the mean of seeds 1 to 3, and the test's checks of violations and of the peers' share to each of them.
+
+## `homes-quarter`
+Seeds 701 to 703 were chosen beforehand, and each was run once to its end, with 180 s scored: **16.38%, 17.99% and 17.18%**. The target is met, on one seed by 0.01.
+The seeds differ by more than the change gains, and none of 601 to 603 was repeated. The cost is now 0.31 to 0.33 above the bound without copies, and was 0.55 to 0.80, so the gain at this size is probably
+0.3 to 0.5, less than on the sample. On `homes-sample` with its 20 earlier sessions and splits (seed 601, 120 s scored) it is 0.75: from 19.89 to 19.14.
+
+## Figures that were not measured again
+- `viewer-ranked-sticky` cost 27.5%, 26.8% and 26.8% on seeds 601 to 603 of `homes-quarter`. Its runs on `homes-sample` are also from before this change, which does not touch it.
+- Before relays, `steady` cost 26.1% at 2M viewers, with 4.2% from servers and a bound of 21.9% (seed 201, 180 s scored).
+- In `flash-crowd --scale 0.1 --duration 240`, servers then sent 11% of the new title's bytes, against a target of 20%. [Release 0.1's figures](release-results.md#delivery-cost-of-the-other-scenarios) have the other scenarios.

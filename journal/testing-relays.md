@@ -26,3 +26,16 @@ With a load average near 100, two transfers through healthy relays failed, and w
 
 ## Not tried
 Real delay or loss on either hop, IPv6, a relay that yields to its household, a reboot, and the suspension after four viewers' failures. Sending beyond a ticket's rate or window is covered only by `RelayServerTest`.
+
+## A second look
+Another model that had not written relays found each of these faults in the table above, and as a test that runs:
+
+| A relay that | Test |
+|---|---|
+| Dies or stalls | `RouterPairTest`, on real routers, with `RELAY_LEAVES` and `RELAY_STALLS` |
+| Alters bytes | `PeerPathsTest.bytesThatARelayAltersEndThePathAndNeverArrive` |
+| Is asked to forward elsewhere | `RelayServerTest`: other leases' ends, and invalid tickets. `RelayServer` opens no connection |
+
+Those tests are by the relays' author, and `system-tests/` checks only relayed leases, so it added no independent trial of these faults. `sowatch demo` relayed 7 pieces, with none late and 12 exact copies.
+Reading the changes to ranking from 94bcf0b37 on found no broken promise: a widened lease, on a relay too, takes only free cells and is logged before its ticket is sent.
+A viewer now tries a third relay before it avoids the source; the cases with six broken relays were not repeated with that.
