@@ -77,7 +77,7 @@ a local cluster with one viewer, and each query returned series. Grafana was not
 
 The figures are those of release ec8b68cd. Ranges are of two runs on an otherwise idle AMD EPYC guest with 6 vCPUs, whose speed varied by up to 40% between runs. Every process ran on it, so no network card is
 measured, and files that are read are in the page cache.
-The `sowatch watch` row is of five runs on 22 busy vCPUs. docs/interfaces.md has the commands.
+The `sowatch watch` row is of five runs on 22 busy vCPUs. [The commands](#release-040) are below.
 
 ### Delivery
 
@@ -136,3 +136,48 @@ local launcher's options (C1 only), so its rates are lower bounds. Times are med
 - The 3,000 servers alone keep about 1.8 tracker cores busy, since each sends heartbeats to every shard.
 - **Do not found a cluster with far more shards than trackers.** In one run each: 256 shards without viewers kept 4 to 5 cores busy, and 3,000 servers had not registered
   with 48 shards after 3 minutes, on an earlier version and with three times as many rare titles on each server.
+
+## Release 0.4.0
+
+```sh
+mvn -q -Dquick package
+run_benchmark() {    # needs java 25
+  java -Xmx4g --enable-native-access=ALL-UNNAMED --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED \
+    -cp 'cli/target/lib/*' "cli/src/test/java/com/sowatch/cli/$1" "${@:2}"
+}
+tools/benchmark-gateway                                     # reading through `sowatch watch`
+tools/benchmark-joins                                       # the account service
+tools/benchmark-uploads start                               # also: rate, server, yield
+run_benchmark media/DeliveryBenchmark.java                  # needs about 12 GB of disk
+run_benchmark tracker/AdminBenchmark.java 10 2 6            # titles, servers, shards
+```
+
+One run of each, with every process on three vCPUs of an AMD EPYC guest whose load average was over 60. The section above had six idle ones, so the two cannot show or exclude a regression.
+The SDK's CPU time for a server's bytes rose most, from 5.4 to 8.2 s/GB, while hashing alone rose by a quarter. That was not traced.
+`benchmark-joins`, the other measurements of uploads and the large catalogue were not run, and the admin benchmark was stopped before its last commands.
+
+| Operation | Speed | CPU seconds per GB |
+|---|---|---|
+| Limit: copy and sync 2 GB | 1.0 GB/s | 0.46 |
+| Limit: read and hash 2 GB on one thread | 880 MB/s | 1.2 |
+| Publish 2 MB, without JVM startup | 88 ms | |
+| Publish 2 GB, synced | 560 MB/s | 2.7 |
+| Server, popular pieces | 820 MB/s | 0.87 |
+| Server, each piece once | 620 MB/s | 2.5 |
+| SDK, open a title and read 2 MB | 78 ms | |
+| SDK, fast reader from a server | 125 MB/s | 8.2 |
+| SDK, fast reader from one peer | 43 MB/s | 27 for both ends |
+| SDK, fast reader from its cache | 580 MB/s | 2.1 |
+| `sowatch watch`, `curl` reading a cached title, five reads | 440–500 MB/s | 2.3–3.6 |
+| `sowatch watch`, from its start to the first byte, eight starts | 2.0–2.2 s | |
+| SDK, start with a 2 GB cache | 1.4 s | 1.4 |
+| 200 viewers in one JVM at 5 Mbit/s, uploads included | No late piece | 19 |
+
+| Operation, with 10 titles, 2 servers and 6 shards | Median |
+|---|---|
+| Found the cluster | 12.3 s |
+| `/v1/status`, `/v1/traffic`, `/metrics` | 27, 4.8, 13 ms |
+| List all titles; locate, explain one | 9.2; 3.9, 5.6 ms |
+| Credentials a second | 2,410 |
+| Descriptors a second: one title, all in turn | 1,470, 830 |
+| `sowatch status`, `title list` | 1.3, 1.7 s |

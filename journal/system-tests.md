@@ -129,7 +129,7 @@ These are first attempts, on a machine with a load of 41 to 140 on 32 cores. [Th
 | Test | Result |
 |---|---|
 | `origins/private_bucket_on_local_cluster` | Exact bytes, but two groups had no leader at the end. Probably starvation; a repeat passed |
-| `swarm/third_slow_server_is_kept` | A read took 4.2 s of the 4 allowed, and 3.9 s in a repeat. A regression is not excluded |
+| `swarm/third_slow_server_is_kept` | A read took 4.2 s of the 4 allowed, and 3.9 s in a repeat. It was a regression, and is [fixed](bugs/swarm-7.md) |
 | `cases/slow_viewers_back_off_source` | Its own control failed on the overloaded machine |
 
 17 were not run: nine of `load`, five of `access`, `cases/packet-limit`, `core/check_scripted_promises` and `maps/restore_stops_following`. So the new pacing is largely unchecked on real processes.

@@ -35,6 +35,8 @@ Found by a model running real transfers ([bytes-mode.md](../bytes-mode.md)): 0.6
 **Narrowed by [blocks](../blocks.md).** At 400 ms on an open connection, a reader got its first byte after 1.0 s and 250 kB after 2.2 s, instead of 3.4 s for both (three runs each, real processes). The whole piece still took 3.4 s.
 A piece is late by its last byte, and that time is slow start's, so the bug stays.
 
+**Why it stays.** At 400 ms, 2 MB take 3.4 s on an open connection, and a new one needs two more round trips, so no rule of the viewer meets 4 s. The reader no longer waits for the whole piece. The expected failure still fails in 0.4.0, with one late piece.
+
 **Cost.** On such a path, a source that dies late in a transfer is replaced only after four silent round trips.
 
 **Tests.** In `SlowPathTest`, `pauseOnALongPathDoesNotCauseAnotherSlowStart`, `slowPeerOnALongPathIsReplacedAfterALatePiece` and `firstPieceKeepsADistantServerThatHasAcceptedItsConnection` each failed without its part, as did `TrackerOutageTest.readerWithoutABufferDoesNotWaitForADistantServer`. `noPieceIsLateAtARoundTripOf400Ms` is an expected failure; the same at 100 ms passes.

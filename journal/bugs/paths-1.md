@@ -48,6 +48,8 @@ Pacing is on, for its losses and delay. It lowers a peer's peak on one core from
 
 **Open.** If the deadline leaves no time for that test, the path is long, or the transfer pauses completely, its source is still replaced and avoided. In the last run, 9 late pieces and 6 of the 12 reports were at 1 MB, where two pieces at once fill the deadline.
 
+**Why it stays.** The rules above took late pieces from 25 to 11 and waits from 149 to 124 s, but left the peers' share at 65 to 66%. Pacing and a longer grace changed nothing, and keeping a paused source would delay the replacement of a dead one. The expected failure still fails in 0.4.0, with one suspected peer.
+
 **Cost.** The downlink can be idle for 1 s beside a source that is really slow. An interrupted prefetch from a server needs a new connection.
 
 **Tests.** `StarvedTransferTest.starvedPeerIsKeptIfTwoPiecesFillTheDeadline` is an expected failure. In `SlowPathTest`, `peerThatAServersSlotStarvesIsKept`, `nearServerThatMerelyFinishesFirstDiscardsNoPeer` and `unequalSharesOfAFullDownlinkDoNotAddSlots` failed without their parts, as did `peerThatAServerStarvesIsKept` and `serverThatAPeerStarvesIsKept` in `StarvedTransferTest`. `smallGainKeepsASecondTransferOnlyBelowTheBitrate` checks the gain. The changes to comparisons and to the silence timeout have only the reproductions.

@@ -19,6 +19,6 @@ Found by a model testing the SDK and `watch`. With a title of 150 pieces and a c
 
 So it does not help a real reader, whose prefetched pieces need the room. Only playing them from memory would, and the viewer would then share nothing new until it reaches the cached part, which costs each follower more than the one-time download of the displaced pieces. A full cache cannot hold both.
 
-[Blocks](../blocks.md) do not change this: a single file is still prefetched and cached in whole pieces.
+[Blocks](../blocks.md) do not change this: a single file is still prefetched and cached in whole pieces. So it stays: the only known fix saves a real reader no piece (18 lost either way), and takes every piece from its followers. The expected failure still fails in 0.4.0.
 
 **Tests.** `cacheFullOfPiecesAheadEvictsNoneOfThem` is an expected failure. `PieceInventoryTest.piecesBehindAReaderAreEvictedBeforeThoseFarAhead` failed without the fix.
