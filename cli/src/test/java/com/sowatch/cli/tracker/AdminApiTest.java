@@ -164,7 +164,7 @@ class AdminApiTest {
 
     runner.runCommand("policy", "withdraw-title", "film", "--wait=0");
     assertStatus(single.client, "GET /v1/titles/film/location?address=10.0.0.1", "", 410);
-    assertThat(runner.runCommand("policy", "block-peer", 7, "--force")).contains("- 7");
+    assertThat(runner.runCommand("policy", "block-peer", 7, "--force")).contains("- \"7\"");
     assertThat(runner.runCommand("policy", "server-price", 3.5)).contains("3.5");
     assertThat(runner.tryCommand("policy", "disable-peers", "typo").errors())
         .isEqualTo("sowatch: map version 0 has no ISP named \"typo\"\n");
