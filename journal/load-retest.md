@@ -14,7 +14,7 @@ Two scratch patches found every cause below. One printed a link's last 16 datagr
 | `load/restart_at_half_load` | 83 expiries | [K27](bugs/K27.md) | 0 expiries, but still fails |
 | `cases/packet-limit` | 2.41 times the normal send rate | [The check](system-tests.md#the-send-rate-of-packet-limit) | Passes the restated check |
 
-The other tests of `load` passed, except the two of [load-3](bugs/load-3.md), which were not run.
+The other tests of `load` passed, on builds from before the last fixes, except the two of [load-3](bugs/load-3.md). Beside busy loops, at 1/21 of a core, goodput was 0. The one with a quota could not be run, for lack of a cgroup mount.
 
 ## A burst from one viewer
 Served newest first, a burst's last exchange superseded the others, which got no reply. It failed on three cores of its own too, since cold trackers queue for over 50 ms.

@@ -20,8 +20,8 @@ On real trackers at three times their CPU capacity, 0.9 to 1.7% of the needs had
 - A pace ended in the lull before its viewers returned, where the thread seemed faster and the demand lower. That caused half of those needs in the traced run. The demand is now a mean over 10 s.
 - A polling link's last return went to the third replica, which was discarding its datagrams. It now goes to the leader.
 
-`load/overload_on_whole_cores_keeps_goodput:3` then had 0.81 and 0.83%, with a goodput of 82.9 and 82.0%. **Both margins are thin.** With a load average of 100 on the machine, it had 0.88% and 77.7%, and failed.
-That run also answered redirects while the leader was idle ("Spare only a former leader's redirects, and an idle leader's", removed by "Shed a follower's datagrams also while its leader is briefly idle").
+`load/overload_on_whole_cores_keeps_goodput:3` then had 0.81, 0.83 and 0.71%, with a goodput of 82.9, 82.0 and 80.7%. **Both margins are thin.** With a load average of 100 on the machine, it had 0.88% and 77.7%, and failed.
+That run alone also answered redirects while the leader was idle ("Spare only a former leader's redirects, and an idle leader's", removed by "Shed a follower's datagrams also while its leader is briefly idle").
 Most of the missing goodput is a lull from 25 s after the onset: every sparse link's third return goes to a follower, and the first paced viewers are due 10 s later.
 
 **Tests.** `OverloadTest.membersAtThreeTimesCapacityAreAnsweredFromTheStart` and `membersAtElevenTimesTheCpuAreAnsweredOrDelayedExplicitly`, expected failures.
