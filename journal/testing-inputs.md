@@ -12,8 +12,9 @@ A model that wrote none of the code gave the readers and commands that are new s
 ## What passed
 | Area | Cases |
 |---|---|
-| Saved forms | Line ends, trailing blanks and odd file names for a playlist and an MPD with absolute URLs on the origin (21 variants) and a token file (10); also other scripts, comments and tabs for `account.yaml` (28) and the web gateway's file (26). Each gave the clean result or an error that named the cause. A JWKS and a `query_file` with a byte order mark worked; a JWKS in UTF-16 was refused |
+| Saved forms | Line ends, trailing blanks and odd file names for a playlist and an MPD with absolute URLs on the origin (21 variants) and a token file (10); also other scripts, comments and tabs for `account.yaml` (28), the web gateway's file (26) and a scenario (26). Each gave the clean result or an error that named the cause. A JWKS and a `query_file` with a byte order mark worked; a JWKS in UTF-16 was refused |
 | Settings | 35 mistakes in `login`, `origin_signing`, `web` and the gateway's keys. An `audience` of `012345`, `1.10` or `no` stayed text. An emptied `login` beyond loopback was refused |
+| S3 credentials | A byte order mark, CRLF and trailing blanks gave the same key id. AWS's INI and CSV forms, two lines and UTF-16 were refused with the expected form |
 | `publish URL` | Playlists in gzip, as `text/html`, without ranges, and behind 301, 303, 307 and 308. Paths with spaces, `+`, `%`, `é` and Japanese, raw or encoded. Compressed media, ignored ranges, empty files and wrong mirrors were refused |
 | `subject revoke` | Subjects with `/`, `..`, `%2F`, `+`, `@`, a vertical bar and `é` were stored exactly; the three whose tokens were tried were refused |
 | `policy`, `explain`, `report savings` | About 55 odd or bad arguments. Titles named `..`, `x/y`, `null` and `007`. CSV names with commas, quotes and Japanese. Totals were equal by title and by ISP |
@@ -34,4 +35,6 @@ No command printed a stack trace.
 - `--print-config` does not open secret files, and checks no `s3_region`.
 
 ## Not tested
-Imports and discards of a catalogue that has really diverged, HTTPS, a real S3 server, and clusters of several trackers.
+Imports and discards of a catalogue that has really diverged, HTTPS, a real S3 server, and clusters of several trackers. The status page's escaping was only read: it inserts names as text nodes.
+
+The three cases of `ClusterInitTest` with several trackers failed when they ran concurrently on this one core of a busy machine, two by their timeout. Run one at a time, they passed.
