@@ -74,3 +74,15 @@ List p99 was 42 to 43 ms against 33 to 34. No run had a violation. This commit a
 The cause of the tail was not isolated. It follows the generator's lag, but trackers also refused 103 to 4,588 requests as overloaded or delayed joins, so some thread was at its limit at times. One such shard alone, 37% busy, had a p99 of 36 ms.
 
 `homes` with the same options gave **no result**: its one run had not ended at a timeout of 420 s, where `steady` takes 330, and it had used 21 cores on average.
+
+## The checks on 722fbe0c
+| Check | Result |
+|---|---|
+| `packet-limit` in `sim`, seed 3601, with cuts of 10, 20 and 60 s | Gate met. The worst 5 s had 0.285, 0.297 and 0.285 datagrams a viewer and second, and the server share rose by 0.1, 0.5 and 0.7 points |
+| `zone-faults`, `tracker-failure` and `quorum-loss` in `sim`, scale 0.02, seed 3601 | Gate met, with 1.08, 1.07 and 1.39 times the send rate beyond the allowance |
+| `tracker-outage`, likewise | **Gate missed**: [outage-return](bugs/outage-return.md) |
+| `fault-base`, 3,000 seeds from 3600001; `fault-loaded`, 200 from 3610001 | None failed |
+| `model/check` | All 7 models hold, and all 36 without a safety rule fail |
+| Memory: `tools/benchmark-shard replay` of `shard-sample`, at f9c5b9fa | The leader has 172.6 MB and each replica's table 23.0, which is 1,450 bytes a viewer. That is 43% of the 3,380 [before the flat tables](flat-tables.md), which were not measured again |
+
+The delivery cost of hints was not measured again, and no later change of this work alters a ranking.
