@@ -154,7 +154,7 @@ run_benchmark tracker/AdminBenchmark.java 10 2 6            # titles, servers, s
 
 One run of each, with every process on three vCPUs of an AMD EPYC guest whose load average was over 60. The section above had six idle ones, so the two cannot show or exclude a regression.
 The SDK's CPU time for a server's bytes rose most, from 5.4 to 8.2 s/GB, while hashing alone rose by a quarter. That was not traced.
-`benchmark-joins`, the other measurements of uploads and the large catalogue were not run, and the admin benchmark was stopped before its last commands.
+`benchmark-joins` and `benchmark-uploads rate` were stopped after two minutes, without results. The other measurements of uploads and the large catalogue were not run, and the admin benchmark was stopped before its last commands.
 
 | Operation | Speed | CPU seconds per GB |
 |---|---|---|
