@@ -3,11 +3,14 @@ package com.sowatch.cli.tracker;
 import static com.sowatch.cli.CommandRunner.tryLocal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.cli.Main;
 import com.sowatch.launcher.ChildProcess;
+import com.sowatch.launcher.HomeNetworks;
 import com.sowatch.launcher.LocalCluster;
+import com.sowatch.launcher.NetworkNamespace;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -24,8 +27,33 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterResumeTest {
   @TempDir Path directory;
 
+  /** In a namespace, since a concurrent test could otherwise take the stopped cluster's ports. */
   @Test
   void clusterKeepsItsTitlesAddressesAndShape() throws Exception {
+    List<String> unshareCommand = HomeNetworks.findUnshareCommand();
+    assumeTrue(unshareCommand != null, "needs network namespaces");
+    Path logFile = directory.resolve("test.log");
+    try (ChildProcess process =
+        NetworkNamespace.startProcess(
+            unshareCommand,
+            ClusterResumeTest.class,
+            LocalCluster.Settings.SMALL_JVM_OPTIONS,
+            List.of(Files.createDirectory(directory.resolve("cluster")).toString()),
+            logFile)) {
+      await().atMost(Duration.ofSeconds(230)).until(() -> !process.isAlive());
+      assertThat(process.hasSucceeded()).as(Files.readString(logFile)).isTrue();
+    }
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    NetworkNamespace.checkIsolated();
+    NetworkNamespace.runCommand("ip", "link", "set", "dev", "lo", "up");
+    var test = new ClusterResumeTest();
+    test.directory = Path.of(arguments[0]);
+    test.checkResumption();
+  }
+
+  private void checkResumption() throws Exception {
     ChildProcess first =
         startCluster("first.log", "--tracker-count=1", "--shard-count=2", "--server-count=1");
     String environment;
