@@ -20,4 +20,4 @@ An earlier release met it narrowly at scale 0.05, with [1.49 and 1.5 points](../
 **The cause was not isolated.** The likely one is that a viewer with [hints](../hints.md) sends a silent shard only one datagram in 10 s. Most therefore get their first list before the peers are listed again, and move at their next refresh, 20 s later.
 Shorter spacing would raise the send rate during the outage, which has its own limit.
 
-**Test.** None yet. `sowatch lab run scenarios/tracker-outage.yaml --mode sim --scale 0.004 --duration 230 --report report.json` repeats it in half a minute.
+**Test.** `OutageReturnTest`, an expected failure with 1,500 viewers. `sowatch lab run scenarios/tracker-outage.yaml --mode sim --scale 0.004 --duration 230 --report report.json` repeats it in half a minute.
