@@ -43,3 +43,6 @@ In the logs, most of the rest follows the leader's death: sources return to its 
 **Tests.** `CloseFollowerTest.followerGetsMostPiecesFromAViewerTwoSecondsAhead` failed before the fix. `followerLeavesItsServerForAViewerTwoSecondsAhead` was an expected failure. It has passed since about when viewers began to wait for hints; the commit was not isolated, and it asks for only one piece from the peer.
 The demo with its first timing then gave 63 and 57%, as before, against the first release's 81%. So the bug stays open.
 `followerOnAServerGetsMostPiecesFromAViewerTwoSecondsAhead` is its expected failure: such a follower gets 4 of 10 pieces from the peer, where the test expects more than 5.
+
+**The present timing has little margin too.** On a busy machine, mostly two at once on six cores, the demo gave 61, 57 and 63% before [the last change of ranking](../slot-shortfalls.md), and 54, 67 and 52% on a build with it and other later commits.
+It fails at 50%. These runs are too few to show whether the share fell.
