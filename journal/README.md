@@ -165,9 +165,8 @@ One file for each design decision: the problem, every option with its numbers, a
 ### Open
 
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
-- [restarted-snapshot: a slow follower's snapshot downloads never finish under overload](bugs/restarted-snapshot.md)
-- [blocked-port: a local cluster can listen on a port that browsers refuse](bugs/blocked-port.md)
 - [browser-return: browsers that regain the trackers at the same moment exceed the send rate](bugs/browser-return.md)
+- [outage-return: after a long outage of all trackers, viewers return to peers about 10 s too late for the gate](bugs/outage-return.md)
 - [K12: a restart beside a dead voter stops the group](bugs/K12.md)
 - [K13: a death after a fencing stops the group](bugs/K13.md)
 - [K15: an overload outlasts the faults of some loaded schedules](bugs/K15.md)
@@ -203,6 +202,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [relays-1: one broken relay made a viewer drop a healthy source](bugs/relays-1.md)
 - [relays-2: a stale `offered-until` skipped the restart hold](bugs/relays-2.md)
 - [repeated-growth: the shards' shares exceed the heap after `shard grow`](bugs/repeated-growth.md)
+- [repeated-report: a viewing report whose acknowledgement was lost was counted twice, without a warning](bugs/repeated-report.md)
 - [waiting-control: `status` reports ready while an emptied control group waits](bugs/waiting-control.md)
 - [late-reply: a leader's late reply sent the next heartbeats to its successor](bugs/late-reply.md)
 - [cold-restart: a rolling restart gave load to trackers that had not compiled their code](bugs/cold-restart.md)
@@ -608,6 +608,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [sdk-4: with a round trip above 2.8 s, no piece arrived](bugs/sdk-4.md)
 - [sdk-5: manifest downloads starved each other on a lossy slow link](bugs/sdk-5.md)
 - [second-format: a second format in a subdirectory is not published](bugs/second-format.md)
+- [self-blocked-term: a re-elected control leader refused writes for 8 s](bugs/self-blocked-term.md)
 - [shard-growth-limit: `shard grow 4096` is accepted and cannot be undone](bugs/shard-growth-limit.md)
 - [shared-admin-url: one disk counts twice toward a map's majority](bugs/shared-admin-url.md)
 - [shared-file: periods or playlists that name one file get a wrong bitrate](bugs/shared-file.md)
