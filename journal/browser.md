@@ -57,5 +57,32 @@ Bytes are IP bytes, counted by the ISPs' router. Contexts are private, so storag
 No run stalled. Sowatch's cost is 0.43 to 0.47 of the default's. Part of that is less prefetching: per received byte it is 0.65 to 0.73, and longer sessions would move it that way.
 The start is within 0.1 s of the fastest for seeds 2 and 3. For seed 1 it is 0.33 s slower, which misses the target of 0.2 s. That round's CPUs waited 1,177 s for their host, and the others' under 30 s. It was not repeated.
 
+## With delayed links
+The same benchmark at a068c0543, with a delay line of two TAP devices in each home: round trips of 24 ms within an ISP, 60 ms between ISPs, and 30 ms to the origin and services. It used about 12 of 32 cores.
+
+| Seed | System | Cost | Per received byte | Origin share | Peers in other ISPs | Median start, ms |
+|---|---|---|---|---|---|---|
+| 1 | Sowatch | 0.962 | 0.666 | 0.368 | 0.226 | 910 |
+| 1 | p2p-media-loader | 1.862 | 0.878 | 0.533 | 0.796 | 598 |
+| 1 | by ISP | 1.495 | 0.751 | 0.747 | 0 | 581 |
+| 2 | Sowatch | 1.094 | 0.750 | 0.400 | 0.294 | 721 |
+| 2 | p2p-media-loader | 2.355 | 1.068 | 0.742 | 0.871 | 560 |
+| 2 | by ISP | 1.756 | 0.874 | 0.878 | 0 | 577 |
+| 3 | Sowatch | 1.132 | 0.766 | 0.439 | 0.255 | 687 |
+| 3 | p2p-media-loader | 2.237 | 0.994 | 0.758 | 0.722 | 547 |
+| 3 | by ISP | 1.661 | 0.793 | 0.831 | 0 | 542 |
+
+No run stalled. Sowatch's cost is 0.52, 0.46 and 0.51 of the default's, so two rounds narrowly miss the target of a half; the sums give 0.49. It is 0.62 to 0.68 of the cost with a swarm for each ISP.
+The start is 0.33, 0.16 and 0.15 s slower than the fastest, so seed 1 misses again. The CPUs waited 2,506 s for their host during seeds 1 and 2, and 20 s during seed 3.
+In both benchmarks the miss was the first run on a new machine, which is always Sowatch's. That is a likely cause, but no run in another order has checked it.
+
+A rehearsal's request timings, on busy cores, showed what a start waits for:
+
+| Wait | Change |
+|---|---|
+| The first segment's end, in its second piece, was requested after the first piece had been stored: 125 to 135 ms | `DirectStarts` requests both at once. The end now arrives before the first piece |
+| A connection to the origin, which the baseline opens for its playlist | A `preconnect` link. Chromium obeys it in ordinary windows, but not in the benchmark's private contexts |
+| IndexedDB, the credential and the manifest, in turn: about 160 ms more than a playlist | None. Removing a round trip needs the manifest in the credential's response |
+
 ## Not built
 WebTransport from open Java peers. Uploads that yield to other traffic. No test hides a tab for minutes, or uses signed origins, a login or IPv6.

@@ -28,6 +28,8 @@ Titles had 400 s at 500 kbit/s, in pieces of 250 kB. Each page recorded its even
 | Tabs and storage | Six tabs, a full quota, the back-forward cache |
 | `policy peers off` | No peer transfer for 36 s, with six seeks; peers returned after `on` |
 
+The first use was repeated in 0.4.0: `demo --web` exited 0 with 32% from peers, and the README's code played in an empty project, through Vite and from a script tag, with the second page fetching from the first.
+
 ## Limits that were seen
 
 - A deleted title's name answers 404, so a new page with `url` plays it from there. Delete it from the CDN too.

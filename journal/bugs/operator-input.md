@@ -10,3 +10,6 @@ Status: fixed
 | no-break-space | YAML treats U+00A0 as text | A syntax error also names the first such character and its line. Replacing it would alter quoted text |
 
 The new cases in `ConfigLoaderTest`, `PrefixImporterTest` and `EventStreamReaderTest` each failed before the fix.
+
+Rechecked in 0.4.0 with the real programs: service-variables and empty-asn by their system tests, no-break-space by `--print-config`, and the version in `--version`, `status` and the metrics.
+For [unmapped-peers](unmapped-peers.md), a `watch` outside the map got 24 of 40 MB from a peer, and none once every ISP was disabled. event-order and K19 were rechecked only by their unit tests.
