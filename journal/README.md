@@ -206,7 +206,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [waiting-control: `status` reports ready while an emptied control group waits](bugs/waiting-control.md)
 - [late-reply: a leader's late reply sent the next heartbeats to its successor](bugs/late-reply.md)
 - [cold-restart: a rolling restart gave load to trackers that had not compiled their code](bugs/cold-restart.md)
-- [outage-return: after a long outage of all trackers, viewers return to peers about 10 s too late for the gate](bugs/outage-return.md)
 - [partial-outage: a tracker keeps a shard whose port or replies are blocked](bugs/partial-outage.md)
 - [tracker-clock: a tracker whose clock is ahead refuses every viewer and reports ready](bugs/tracker-clock.md)
 - [access-1: a server whose content directory is gone stays listed and ready](bugs/access-1.md)
