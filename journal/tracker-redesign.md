@@ -1,7 +1,7 @@
 # The redesigned tracker, measured as a whole
 
-**b8d5dffc serves 227,400 viewers a core. That is 2.49 times dc6fd203's median of the benchmark before, but the two did not alternate; the best alternating result is 2.25. The target was 2.5.**
-Hints, flat tables, one thread for each port and the group commit gave 1.94 of it.
+**[The release](#the-release) serves 208,600 viewers a core at 500,000 viewers, 2.30 times dc6fd203. The target was 2.5.** At 2M it is about 275,000, against a target of 400,000.
+Hints, flat tables, one thread for each port and the group commit gave 1.94 of that factor.
 
 ## Method
 `tools/benchmark-trackers 0.25 110 60` on 32 idle vCPUs of an AMD EPYC: 499,088 full viewers, six real trackers, 12 shards. Each row is three runs,
@@ -86,3 +86,14 @@ The cause of the tail was not isolated. It follows the generator's lag, but trac
 | Memory: `tools/benchmark-shard replay` of `shard-sample`, at f9c5b9fa | The leader has 172.6 MB and each replica's table 23.0, which is 1,450 bytes a viewer. That is 43% of the 3,380 [before the flat tables](flat-tables.md), which were not measured again |
 
 The delivery cost of hints was not measured again, and no later change of this work alters a ranking.
+
+## The release
+1a605008 alternated with dc6fd203 by the same method. Each of its runs met the gate, without a violation, and had 0.102 datagrams a viewer and second. **It is 2.30 times, so 2.5 is missed.**
+
+| Commit | Viewers a core | List p99, ms |
+|---|---|---|
+| **1a605008** | 208,562, 198,247, 210,128 | 48, 48, 48 |
+| dc6fd203 | 90,730, 94,641, 87,935 | 36, 32, 35 |
+
+That is 5% below 4e74f7c4's median on another host, where dc6fd203's was 3% higher, although [the batch interval](serving-time.md#the-whole-process) has grown since. The serving threads took 1.45 to 1.55 cores, or 29 to 31 µs a datagram, against b8d5dffc's 24.5.
+The two commits did not alternate, so a regression cannot be told from the host. Replication took 0.52 to 0.55 cores against 0.57. **The longer interval shows no gain in the whole**, and took list p99 from 42 to 48 ms.
