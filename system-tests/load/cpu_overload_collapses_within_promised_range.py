@@ -2,8 +2,8 @@
 
 Three trackers serve 50,000 viewers. For 50 s, a cgroup limits each to 1/OVERLOAD_FACTOR (2) of the
 CPU time that the busiest one used before, without its C2 compiler. In the last 35 s of that, the
-timely acknowledgements must be at least half of the former rate over that factor. --control uses a
-factor of 0.5.
+timely acknowledgements must be at least half of the former rate over that factor, and at most 1% of
+the needs may be unanswered, as docs/guarantees.md promises. --control uses a factor of 0.5.
 """
 
 import os
@@ -46,9 +46,10 @@ def check_goodput():
         lab.get_rate(key, MEASUREMENT_START_SECOND, LIMIT_END_SECOND)
         for key in ("timely_acknowledgements", "unanswered_needs", "answer_needs")
     )
-    return limited_rate >= normal_rate / max(1, factor) / 2, (
+    unanswered_share = unanswered_rate / max(1, need_rate)
+    return limited_rate >= normal_rate / max(1, factor) / 2 and unanswered_share <= 0.01, (
         f"at {factor} times the capacity ({busiest_core_count / factor:.2f} CPUs each): "
-        f"{unanswered_rate / max(1, need_rate):.1%} of the needs unanswered; {normal_rate:.0f}, "
+        f"{unanswered_share:.1%} of the needs unanswered; {normal_rate:.0f}, "
         f"then {limited_rate:.0f} timely acknowledgements a second"
     )
 
