@@ -14,7 +14,7 @@ They cover what [the previous audit](audit-login-and-rollout.md) and [the browse
 | `access/rollout_keeps_cohorts` | The lists of 60 users with two devices, at 30 and 70%, with `--isp`, after a failover and a restore | Cohorts of 11 and 34 users, which never changed |
 | `restore/concurrent_inits_found_one_cluster` | Two or three `cluster init` at once, beside a writer and a paused or restarted tracker | One founder in each of 8 rounds, and every answer was true |
 
-In each revocation run, the last revocation before the trackers' disks were destroyed had reached no follower, and was lost. The documents say so, and `subject revoke` warns of it.
+In both revocation runs, one subject was still granted over 90 s after its revocation. That came just before the trackers' disks were destroyed, and no follower had confirmed it. `launch.md` promises nothing for such a revocation, and says that the command warns.
 
 **Browsers' records.** The package's events show no acknowledgement, and its own counters would be no independent evidence. So the page copies its WebSocket's bytes, the test decrypts them with the cluster's key, and the audit's unchanged checks of leases, versions, holdings and silence read them.
 A page resends whatever a tracker has lost, which would hide a loss. The test therefore also sends `AUDIT` under the credentials of frozen and closed pages; 45 came after 60 s of silence. Every run then alters its history in seven ways, and each must trigger its check.
@@ -32,7 +32,37 @@ First attempts, on five cores of a machine whose load average was 30 to 85.
 | 72a9ad3fa | `access/peers_switch_stops_traffic:previous` | Passed |
 | a9accafcc | `extended_audit`, all 24 of `swarm` and `viewer` | Passed |
 | 6e86fc299 | `extended_audit:damaged_disks`, all 14 of `control` | Passed |
-| 4396a1c50 | `extended_audit:relays` | **Failed**: one `availability`. After `kill_all`, the trackers took 19 s to start and then paced their clients. Two probes got their first answer 0.5 s into the next fault, which the check then charged with the whole gap of 24.6 s. The check is unchanged |
+| 4396a1c50 | 11 of `core`, `field` and `cases` | Passed |
+| | `extended_audit:relays` | **Failed**: one `availability`. After `kill_all`, the trackers took 19 s to start and then paced their clients. Two probes got their first answer 0.5 s into the next fault, which the check then charged with the whole gap of 24.6 s. The check is unchanged |
+
+## The frozen commit
+
+All of `tools/test-system` ran once on 1a6050080, on 32 cores, in 27 minutes. The Java tests shared the machine for the first minutes.
+
+| First attempt | Tests |
+|---|---|
+| Passed | 247 of 251, among them every audit, the TLS upgrade from dc6fd203 (0 of 125 reads failed, and the slowest took 0.3 s), `cases/packet-limit`, `core/check_scripted_promises`, and the three that had failed before the freeze |
+| Failed as expected | `load/restart_at_half_load` and `:kill` (K27: 10 and 1 live sources expired); `load/cpu_saturation_collapses_goodput` (load-3) |
+| **Passed unexpectedly** | `load/cpu_overload_collapses_within_promised_range` (load-3), so the suite exited with 1 |
+| Failed, or setup failed | None |
+
+That test had 1,273 timely acknowledgements a second against its limit of 1,223, but left 2.0% of the needs unanswered, and the promise is 1%. It now checks that too.
+Its one further run failed as expected, with 6.5% and 814 a second. So load-3 is open, and its effect varies widely.
+
+## Promises
+
+| Promise | Checked by | Not covered |
+|---|---|---|
+| Hash | `playback_audit`, `browser_audit`, `blocks`, `origins` | Bytes through a real relay |
+| Slots | Every lease in each cell, for protocol clients and browsers; peers' uploads | Clock drift; real servers' concurrent uploads; a browser with leases in several shards, which never occurred |
+| Map versions | By viewer, shard and push; browsers' reloads; `restore` | A browser across a restore |
+| Durable holdings | Sequences and `AUDIT` after kills, power losses and damaged disks | For browsers, power losses and damaged disks other than an erased one |
+| Silence | Every listed peer, also frozen and closed pages | Real servers in `browser_audit` |
+| A live source, and explicit refusals | Probes of each shard; players' waits; `load` at 1.5, 3 and 10 times the capacity, with 0.09, 0.65 and 5.25% unanswered | It is **missed** on trackers with under a tenth of a core (load-3). A full gateway |
+| Admin writes | The audit's operator; `control`, `restore` and `divergence` for `init`, `init --from`, `node remove`, `node recover`, `import` and `discard` | `import` and `discard` beside the audit's load |
+| Withdrawals, revocations, logins, rollouts | `access`, `catalogue`, `divergence` | ES256 and `new_peer_ids_per_hour`; partial rollouts with SDK viewers in place of protocol clients; withdrawals and logins in `browser_audit` |
+
+The suite covers neither the brief's three failures at scale, nor the quality of the ranking. `browser_audit` has only Chromium and hls.js, on loopback, without NAT or TLS.
 
 ## Review of changed checks
 
@@ -49,3 +79,6 @@ First attempts, on five cores of a machine whose load average was 30 to 85.
 | `BusyMoveTest` (05374a9e0) | **Weaker by design:** a thread must lose its shard at once only if it is paced, not merely saturated |
 | `LateReplyTest`, `FailureReportsTest`, `BatchIntervalTest` | They follow changes of design, and are as exact |
 | `limit-probe`'s expected failure | It needs four seeds to pass now, so the bug stays open for longer |
+| `AdmissionControllerTest`, `PacerTest`, `HeldExchangesTest` | They follow changes of design. One test was removed with its code |
+
+I changed `SourceLifecycleTest`, `OverloadTest`, the cores of `private_bucket_on_local_cluster`, and `cpu_overload_collapses_within_promised_range`. All but the cores are stricter.
