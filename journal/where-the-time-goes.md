@@ -21,6 +21,9 @@ Before release 0.4.0, on the cluster of run 3:
 
 After runs 10 and 11: do [fewer moves and a slower catch-up](busy-moves.md) keep the trackers below their network's limit? Of 28 machines, the six with the least steal in a test of 40 s become the trackers, and the two with the most are given back.
 
+After run 13: 30 such machines always include several that lose half of their vCPUs, so 10M has no real chance of meeting the gate, and is not run again. Two smaller questions remain.
+Does [spreading the registrations](large-clusters.md#servers-that-start-together) of 15,000 servers end the overload of 30 cold trackers? That needs the trackers, ten generators and a minute for each build. And do the two small sizes meet the gate with the release?
+
 ## Method
 Trackers, Raft, `fsync`, UDP and the delay are real; viewers and servers are [modelled](../docs/lab-cluster.md#cluster-mode), 94% of them as protocol viewers. The trackers are six VMs of 8 vCPUs in three zones, with 12 shards, heaps of 6 GB and an MTU of 1,500.
 The round trip is 30 ms to the generators and 2 ms between trackers. **List latency includes that round trip.** A power loss cuts the machine off, kills the process and drops its unsynced writes.
