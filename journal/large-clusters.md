@@ -47,3 +47,20 @@ An agent adds 0.3 to 0.4 ms to each request, also to redirects and to the warm-u
 | A kill; each survivor had one more shard within 0.4 s | 0 | | 1.1 s at the kill, and 11 s in the last window |
 
 **The targets of no expiry and of 1 s are missed here.** The long waits are probably joins that the survivors refused. The runbook now waits for the rebalancing, so that a cold tracker gets its shards one at a time instead of three at once.
+
+## Servers that start together
+In [run 6](where-the-time-goes.md#runs), 15,000 servers registered with 60 cold shards at once: 900,000 registrations of several datagrams each. The 36,000 of 2M viewers take two seconds.
+A server now registers with 12 shards at once, starting at a random one, and with one more every 200 to 400 ms. Nothing changes up to 12 shards. A window of unanswered registrations was rejected on paper: it would keep the shards saturated until the last.
+
+Both builds then ran once on the same 30 trackers of 8 vCPUs, with those servers and 100,000 viewers on ten generators (2641a1158, seed 612):
+
+| | All at once | Spread |
+|---|---|---|
+| Exchanges a second, in the busiest 4 s | 611,000 | 468,000 |
+| Mean commit in the worst 4 s: the median tracker; the slowest | 331; 1,032 ms | 64; 1,311 ms |
+| Datagrams that trackers discarded | 154,000 | 385,000 |
+| Until 90% of the slots were offered | 28 s | 36 s |
+| Mean vCPUs stolen from a tracker meanwhile | 1.1 | 1.4 |
+
+**The gain is not proved.** Most trackers stayed fast, but the slowest did not, and both builds recovered. Ten generators also sent only a third of run 6's burst, and there was no wave of 10M joins.
+The change stays because it bounds the burst that any number of machines can send. A server with 60 shards starts 10 to 19 s later for it.
