@@ -28,6 +28,8 @@ The machines' steal differs more between runs than any of these changes could, s
 | Expired live sources | 224,000 | 140 |
 | List p99 in the worst 5 s | 28 s | 0.8 s |
 
+**That did not hold in run 16**, which had all four changes: 15 moves in all, but the tracker's loss came when steal had already emptied another one, and gave a list p99 of 33 s.
+
 The fourth change in `sim`, `scenarios/send-limit.yaml` with seeds 1 to 3. It has a constant limit, so it shows only the cost, all of which comes from the faster probing:
 
 | Limit | Peer expiries from 30 s after the cut, before | After | Send rate over normal, before | After |

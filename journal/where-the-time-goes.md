@@ -79,7 +79,7 @@ Commit 69c42da3a, run 3, on the next generation of EPYC. The steady state is fro
 | Either, until list p99 stays under 0.5 s | | 20 and 30 | Clients come back over a whole interval, and each planned move redirects them again |
 
 ## Runs
-These are all runs, one of each. They took 417 core-hours. None had a violation, but runs 2 and 6 could not compare lists with their sources. The warm-up was 195 s unless stated, so that initial viewers join over 120 s.
+These are all runs, one of each; [later ones](#runs-before-release-040) follow. They took 417 core-hours. None had a violation, but runs 2 and 6 could not compare lists with their sources. The warm-up was 195 s unless stated, so that initial viewers join over 120 s.
 Restarts came 10 to 22 s after the scenario's times, and power losses within 1 s, or 5 s for the zone in run 7.
 
 | | Commit; scenario; seed | Generators | Outcome |
@@ -104,9 +104,46 @@ Restarts came 10 to 22 s after the scenario's times, and power losses within 1 s
 | One slow machine in six (run 7) | It lost 3.5 to 4.5 vCPUs for five minutes, and its shards were rightly moved away. Two others lost 2. The next loss then left four trackers at the tunnel's limit | Open: six trackers of this kind have no room for both |
 | Beyond the limit, goodput halves (run 5) | Each unanswered exchange is repeated at the successor, which redirects it: up to a third of all datagrams. The tunnel then queues requests for 2 to 6 s before the tracker sees them | Open |
 | A cold start of 10M (run 6) | 15,000 servers register with 60 cold shards at once. Commits took 750 ms and leaders changed. Trackers then refused 300,000 joins a second while many threads were 20 to 40% busy, probably because of limits that they had measured in that burst. A third of the machines also lost 2 to 4 vCPUs, and a round trip between trackers took 20 to 60 ms | Open. Whether 30 trackers carry 10M after a gradual start is **not known** |
-| In run 6, the slowest tracker's snapshot copies were cancelled 267 times in 200 s | Not found. Only that run had both the limit on catch-up and followers that far behind | Open |
+| In run 6, the slowest tracker's snapshot copies were cancelled 267 times in 200 s | An election timeout cancelled each download | [Fixed](bugs/restarted-snapshot.md) |
 
 ### What stands in the way
 The trackers' CPU is 2.2 times the limit, and a typical list 1.9 times. [serving-time.md](serving-time.md) has what is left in the serving thread.
 Neither decided these runs. A tracker's tunnel thread is 60 to 70% busy at 36,000 exchanges a second and saturates at 60,000 to 110,000, while a zone's loss needs 55,000 and its retries half as many again.
 Only fewer datagrams, or a network in the kernel, would change that. Run 3 shows the margin on good machines, and runs 2 and 7 its absence on bad ones.
+
+## Runs before release 0.4.0
+They took 477 core-hours, all on EPYC of the fourth generation. Runs 10 and 11 had 24 generators, and the other runs of 2M had 20. From run 12 on, the trackers were the machines with the least steal in a short test, and the generators added the whole delay to what they sent.
+Faults came within 2 s of the scenario's times, but 7 s late in run 16. Steal is the range of the six trackers' means, in vCPUs.
+
+| | Commit; scenario; seed | Steal | Outcome |
+|---|---|---|---|
+| 10 | f9c5b9fa8; `zone-faults`; 608 | 0.5 to 1.8 | Valid. 3.5% refused, and a rise of 35 points. The tracker's loss was harmless, but [planned moves](busy-moves.md) overloaded the cluster twice, and the zone's loss did for good |
+| 11 | **69c42da3a, as in run 3**; the same seed and machines | 0.4 to 2.1 | Void: two generators lagged. 6.2% refused, a rise of 60 points, and overloaded before any fault. So the machines made run 7 bad; nothing suggests a regression |
+| 12 | Fewer moves, a slower catch-up, and the clients' fixes, not yet committed; `zone-faults`; 609 | 0.3 to 1.7 | Void: one generator hung in a read of a tracker's metrics, now fixed. Good for 300 s: after the tracker's loss, list p99 was 0.76 s and 9 live sources expired. Then two trackers lost 3 to 4.7 vCPUs, and the zone's loss overloaded the rest: 6.9% refused |
+| 13 | 6e86fc299 with [all four changes](busy-moves.md), which landed as 624bfc575; `peak`; 610 | 0.2 to 1.6 | Valid. **The gate is missed only by 1.2% of refusals**, 95% of them in the first 180 s. One tracker had lost 4.3 vCPUs during the initial joins. The pause gave a list p99 of 0.65 s |
+| 14 | b29f1edf4; `homes-peak`; 611 | | Stopped before its start: I had allowed 2 minutes for the caches' history, which every generator computes for all 2M viewers. 11 were enough |
+| 15 | The same, with heaps of 12 GB | 0.4 to 2.8 | **Void**: two generators lagged, and a mistake of mine left out the trackers' faults. **Overloaded throughout**: 24% refused, 144,000 viewers a core, and 0.21 datagrams a viewer and second. Serving threads were 75 to 90% busy also without steal |
+| 16 | 1a6050080; `zone-faults`; 615 | 0.2 to 1.2 | Valid by the lab's rules, but see the clocks. 0.8% refused, and a rise of 20 points. It recovered within 50 and 85 s of the losses. The first minute had 284,000 viewers a core |
+| 17 | 1a6050080; 200 s of `peak` at 0.25 on 3 trackers of 4 vCPUs; 613 | 0.2 to 2.3 | Void: the power loss interrupted the map's upload. 1.3% refused. One tracker lost over half of its CPU throughout, so after the loss a single one led five shards. Run 8 had met the gate |
+| 18 | The same at 0.05, on 3 of 2 vCPUs; 614 | 0.1 | Valid; the gate is met. List p99 was 0.47 s after the loss, and no live source expired |
+
+A first attempt at 17 and 18 never started, because my certificate lacked the machines' names. Two more runs measured [the start of 15,000 servers](large-clusters.md#servers-that-start-together).
+
+### False violations from drifting clocks
+Run 15 reported 2 violations of `slots` and 1 of `live_source`, and run 16 reported 35 and 106. The machines had then run for over an hour, and ICMP timestamps showed their clocks up to 157 ms apart, where the checker was told 50.
+In each of run 15's three, the missing release or report followed within 30 ms, on a machine whose clock was 148 to 157 ms ahead. I checked the recorded observations again:
+
+| Observations | As recorded | Checked again |
+|---|---|---|
+| Run 16, the 15 generators whose offsets I had measured | 51 | 0 with those offsets subtracted, and a tolerance of 50 ms |
+| Run 16, all | 141 | 0 with a tolerance of 200 ms |
+| Run 15, all | 3 | 0 with a tolerance of 200 ms |
+
+`lab host` should measure its offset from the other hosts, and void the run. It does not.
+
+### Still open
+| Observation | Likely cause |
+|---|---|
+| In runs 12 and 16, a tracker lost both shards to steal that soon ended, and stayed idle while two others led three. In run 16, the next loss then gave a survivor four | The cost of an overload bars a tracker for 10 minutes, also as a successor. That suits a slow machine, but not passing steal |
+| In run 13, a shard that had refused joins for 140 s ended 1.4 times as large as the mean, and refused them for 200 s more | Not found. The split planner may have taken it for small, and given it titles |
+| An overload lasts 20 to 40 s even when the demand fits again | [The tunnel's queue](busy-moves.md#not-tried), which the tracker cannot see |
