@@ -94,6 +94,9 @@ The delivery cost of hints was not measured again, and no later change of this w
 |---|---|---|
 | **1a605008** | 208,562, 198,247, 210,128 | 48, 48, 48 |
 | dc6fd203 | 90,730, 94,641, 87,935 | 36, 32, 35 |
+| **1a605008**, in a second comparison | 209,217, 230,614, 218,802 | 48, 47, 47 |
+| 9368451 beside it, so **1.73 times** | 109,724 (on a contended host), 131,762, 126,770 | 37, 30, 29 |
 
-That is 5% below 4e74f7c4's median on another host, where dc6fd203's was 3% higher, although [the batch interval](serving-time.md#the-whole-process) has grown since. The serving threads took 1.45 to 1.55 cores, or 29 to 31 µs a datagram, against b8d5dffc's 24.5.
-The two commits did not alternate, so a regression cannot be told from the host. Replication took 0.52 to 0.55 cores against 0.57. **The longer interval shows no gain in the whole**, and took list p99 from 42 to 48 ms.
+The six runs span 198,000 to 231,000, which contains 4e74f7c4's 212,000 to 228,000. Those two commits did not alternate, so neither a gain nor a regression can be told from the host.
+The serving threads took 1.35 to 1.55 cores, or 27 to 31 µs a datagram, against b8d5dffc's 24.5 in one run. Replication took 0.47 to 0.55 cores against 0.57.
+**[The longer batch interval](serving-time.md#the-whole-process) shows no gain in the whole**, and took list p99 from 42 to 48 ms.
