@@ -46,3 +46,13 @@ The demo with its first timing then gave 63 and 57%, as before, against the firs
 
 **The present timing has little margin too.** On a busy machine, mostly two at once on six cores, the demo gave 61, 57 and 63% before [the last change of ranking](../slot-shortfalls.md), and 54, 67 and 52% on a build with it and other later commits.
 It fails at 50%. These runs are too few to show whether the share fell.
+
+**The demo can fail by chance.** It requires more than 50% from peers. These runs were eight at once on an otherwise idle machine, with four cores each:
+
+| Build | Runs | Peers' share | Mean | Failed |
+|---|---|---|---|---|
+| f9c5b9fa8, before the last change of ranking | 16 | 53 to 69% | 58% | 0 |
+| 1a6050080 | 16 | 49 to 65% | 58% | 1 |
+| 1a6050080 without that change (32bdc22b7) | 16 | 51 to 68% | 60% | 0 |
+
+I suspected the ranking, but the means differ by about one standard error. So the demo and `DemoTest` probably fail in a few runs of a hundred with each build. The limit and the demo's timing were left as they are, since the fault is this bug's.
