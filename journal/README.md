@@ -164,6 +164,8 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Open
 
+- [truncated-backup: `cluster init --from` confirms a restore that dropped manifests](bugs/truncated-backup.md)
+- [published-page: `publish URL` confirms a sign-in page as the film](bugs/published-page.md)
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
 - [browser-return: browsers that regain the trackers at the same moment exceed the send rate](bugs/browser-return.md)
 - [outage-return: after a long outage of all trackers, viewers return to peers about 10 s too late for the gate](bugs/outage-return.md)
@@ -188,10 +190,8 @@ One file for each design decision: the problem, every option with its numbers, a
 
 - [slow-commit-retries: after slow commits, viewers take over 3 s to find a successor](bugs/slow-commit-retries.md)
 - [launch-inputs: small misreadings of the launch's files and settings](bugs/launch-inputs.md)
-- [published-page: `publish URL` confirms a sign-in page as the film](bugs/published-page.md)
 - [restarted-snapshot: a slow follower's snapshot downloads never finish under overload](bugs/restarted-snapshot.md)
 - [blocked-refetch: a piece that was evicted before its turn was not fetched again](bugs/blocked-refetch.md)
-- [truncated-backup: `cluster init --from` confirms a restore that dropped manifests](bugs/truncated-backup.md)
 - [unreported-withdrawal: a withdrawal was confirmed without a follower that had just started](bugs/unreported-withdrawal.md)
 - [origins-5: a file that its only query selects is published as another file](bugs/origins-5.md)
 - [K18: overload control was not tried against real CPU saturation](bugs/K18.md)

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.admin.FoundingClient;
 import com.sowatch.admin.RegistrationBatch;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.client.HttpAccountClient;
@@ -25,6 +26,7 @@ import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.server.account.AccountService;
 import com.sowatch.source.http.ByteRange;
 import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -157,10 +159,7 @@ class OriginTitleTest {
     publishFilm("");
     Path backup = directory.resolve("backup.zip");
     single.runner.runCommand("backup", backup);
-    byte[] bytes = Files.readAllBytes(backup);
-    int headerOffset = new String(bytes, ISO_8859_1).indexOf("metadata/") - ZipFile.LOCHDR;
-    Path truncated =
-        Files.write(directory.resolve("truncated.zip"), Arrays.copyOf(bytes, headerOffset));
+    Path truncated = truncateBeforeManifests(backup);
     Path tableOnly = Files.createDirectory(directory.resolve("table-only"));
     try (FileSystem entries = FileSystems.newFileSystem(backup)) {
       Files.copy(entries.getPath("control-table.gz"), tableOnly.resolve("control-table.gz"));
@@ -174,6 +173,20 @@ class OriginTitleTest {
     assertThat(refusal.errors()).contains("not a complete ZIP archive");
     assertThat(restoration.status()).isZero();
     assertThat(restoration.errors()).contains("lacks the manifests of 1 titles", "\"film\"");
+  }
+
+  @Test
+  @ExpectedFailure("truncated-backup")
+  void foundingRouteRefusesATruncatedBackup() throws Exception {
+    publishFilm("");
+    Path backup = directory.resolve("backup.zip");
+    single.runner.runCommand("backup", backup);
+    Path truncated = truncateBeforeManifests(backup);
+    single.emptyDisk();
+
+    assertThatThrownBy(
+            () -> new FoundingClient(single.client).foundCluster(truncated, Duration.ofSeconds(60)))
+        .hasMessageContaining("the backup is unusable");
   }
 
   @Test
@@ -381,6 +394,14 @@ class OriginTitleTest {
   }
 
   @Test
+  @ExpectedFailure("published-page")
+  void signInPageIsNotPublishedAsASegment() {
+    files.put(formatSegmentPath(0), "<!doctype html>\n<title>Sign in</title>".getBytes(UTF_8));
+
+    assertThat(single.runner.tryCommand("publish", originUrl + "film.m3u8").status()).isOne();
+  }
+
+  @Test
   void metadataNeedsThePassOfATitleThatIsNotWithdrawn() throws Exception {
     publishFilm("");
     single.runner.runCommand("publish", originUrl + formatSegmentPath(0), "--name=other");
@@ -455,6 +476,12 @@ class OriginTitleTest {
 
   private static String formatSegmentPath(int index) {
     return "v\u00eddeo/a+" + index + ".ts";
+  }
+
+  private Path truncateBeforeManifests(Path backup) throws IOException {
+    byte[] bytes = Files.readAllBytes(backup);
+    int headerOffset = new String(bytes, ISO_8859_1).indexOf("metadata/") - ZipFile.LOCHDR;
+    return Files.write(directory.resolve("truncated.zip"), Arrays.copyOf(bytes, headerOffset));
   }
 
   private void damageManifests() throws IOException {
