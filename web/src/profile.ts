@@ -68,7 +68,8 @@ export class Profile {
       const name = `sowatch ${accountUrl} ${index}`;
       if (await tryLock(name, lifetime.signal)) {
         const database = await openDB<Schema>(name, 1, {
-          upgrade(created) {
+          upgrade(created, _oldVersion, _newVersion, transaction) {
+            ignoreAbort(transaction);
             created.createObjectStore("identity");
             created.createObjectStore("titles", { keyPath: "id" });
             created.createObjectStore("pieces");
@@ -77,7 +78,9 @@ export class Profile {
           terminated: interrupt,
         });
         addAbortListener(lifetime.signal, () => database.close());
-        const identity = await database.get("identity", IDENTITY_KEY);
+        const identity = await ignoreAbort(database.transaction("identity")).store.get(
+          IDENTITY_KEY,
+        );
         return new Profile(database, identity, (await estimate).quota);
       }
     }
@@ -135,8 +138,7 @@ export class Profile {
   /** Registers `opened`, and returns the titles that have pieces, least recently opened first. */
   async openTitle(opened: CachedTitle): Promise<{ title: CachedTitle; pieces: number[] }[]> {
     const titles = await this.tryAccess(async (database) => {
-      const transaction = database.transaction(["titles", "pieces"], "readwrite");
-      transaction.done.catch(() => undefined);
+      const transaction = ignoreAbort(database.transaction(["titles", "pieces"], "readwrite"));
       const titleStore = transaction.objectStore("titles");
       const pieceStore = transaction.objectStore("pieces");
       if ((await titleStore.get(opened.id))?.manifestDigest !== opened.manifestDigest) {
@@ -169,7 +171,7 @@ export class Profile {
   /** Returns undefined if the piece is gone, or does not match `hash` or else its stored hash. */
   readPiece(titleId: number, piece: number, hash?: Bytes): Promise<Bytes | undefined> {
     return this.tryAccess(async (database) => {
-      const stored = await database.get("pieces", [titleId, piece]);
+      const stored = await ignoreAbort(database.transaction("pieces")).store.get([titleId, piece]);
       const isIntact = stored && areEqual(await hashBytes(stored.bytes), hash ?? stored.hash);
       return isIntact ? stored.bytes : undefined;
     });
@@ -199,6 +201,15 @@ export class Profile {
       return undefined;
     }
   }
+}
+
+/**
+ * idb gives each transaction a `done` promise, which rejects if an eviction aborts it. Its shortcuts
+ * for reads, such as `database.get`, leave that promise without a handler, so do not use them.
+ */
+function ignoreAbort<T extends { done: Promise<void> }>(transaction: T): T {
+  transaction.done.catch(() => undefined);
+  return transaction;
 }
 
 /** Holds the lock until `signal` aborts. Resolves to false if another tab has it. */

@@ -1,17 +1,12 @@
 import assert from "node:assert/strict";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
-import { availableParallelism, tmpdir } from "node:os";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
-import { launchChromium, launchFirefox, waitUntil } from "./support/browsers.js";
-import { encodeTitle, ROOT, startCluster } from "./support/cluster.js";
-import { startSite } from "./support/site.js";
-import { Tab } from "./support/tab.js";
+import { launchFirefox, waitUntil } from "./support/browsers.js";
+import { encodeTitle } from "./support/cluster.js";
+import { PIECE_BYTES, TEST_CONCURRENCY, Testbed } from "./support/testbed.js";
 
 const TITLE_SECONDS = 120;
-
-/** A segment has 250 kB, so it spans two or three pieces. */
-const PIECE_BYTES = 150_000;
 
 /** Each case that depends on its swarm has a title of its own. */
 const PLAIN_TITLES = [
@@ -36,32 +31,13 @@ const RENDITION_OPTIONS = [
 /** A starved machine can make a path time out, and trackers then avoid that source for long. */
 const MAX_PAIRING_COUNT = 3;
 
-let directory, cluster, site, chromium;
+const testbed = new Testbed();
+const { locateTitle, locateOrigin, formatOriginUrl, publish } = testbed;
+const { openTab, startSowatch, playTitle } = testbed;
+let cluster, site;
 
-const locateTitle = (title) => join(directory, "titles", title);
-const formatOriginUrl = (title, file = "index.m3u8") => `${site.url}/${title}/${file}`;
 const hasPeerTransfer = (outcome) => (record) =>
   record.listEvents("transfer").some((each) => each.source === "peer" && each.outcome === outcome);
-
-/** Opens a window with storage of its own, or else in `context`. It closes with the test. */
-async function openTab(test, context) {
-  const ownContext = context ? undefined : await chromium.createBrowserContext();
-  const page = await (context ?? ownContext).newPage({ type: "window" });
-  test.after(() => ownContext?.close());
-  return new Tab(page);
-}
-
-function startSowatch(tab, options, prepare) {
-  const allOptions = { accountUrl: cluster.accountUrl, ...options };
-  return tab.startSowatch(`${site.url}/support/player.html`, allOptions, prepare);
-}
-
-async function playTitle(test, options, { context, prepare, hlsOptions } = {}) {
-  const tab = await openTab(test, context);
-  await startSowatch(tab, options, prepare);
-  await tab.playWithHls(hlsOptions);
-  return tab;
-}
 
 /** Resolves once the tab has fetched most of the title. */
 async function startSource(test, options, settings) {
@@ -93,43 +69,25 @@ async function openFirefox(test) {
 }
 
 before(async () => {
-  directory = await mkdtemp(join(tmpdir(), "sowatch-web-test-"));
   const settings = { seconds: TITLE_SECONDS, kilobitsPerSecond: 500 };
   const dashOptions = "-map 0:v -map 1:a -f dash -seg_duration 4 manifest.mpd".split(" ");
-  [cluster] = await Promise.all([
-    startCluster(join(directory, "cluster"), "--tracker-count 1 --server-count 1 --shard-count 2"),
+  await testbed.start(() => [
     ...PLAIN_TITLES.map((title, seed) => encodeTitle(locateTitle(title), { ...settings, seed })),
     encodeTitle(locateTitle("dash"), { ...settings, seed: 20, options: dashOptions }),
-    encodeTitle(join(directory, "cdn"), { ...settings, seed: 21, options: RENDITION_OPTIONS }),
-    encodeTitle(join(directory, "changed"), { ...settings, seed: 22 }),
+    encodeTitle(locateOrigin("cdn"), { ...settings, seed: 21, options: RENDITION_OPTIONS }),
+    encodeTitle(locateOrigin("changed"), { ...settings, seed: 22 }),
   ]);
-  site = await startSite({
-    support: join(ROOT, "web/test/support"),
-    dist: join(ROOT, "web/dist"),
-    modules: join(ROOT, "web/node_modules"),
-    cdn: join(directory, "cdn"),
-    changed: join(directory, "changed"),
-    ...Object.fromEntries([...PLAIN_TITLES, "dash"].map((title) => [title, locateTitle(title)])),
-  });
-  const publish = (...parameters) =>
-    cluster.runCommand("publish", "--piece-bytes", `${PIECE_BYTES}`, ...parameters);
-  [chromium] = await Promise.all([
-    launchChromium(),
-    publish("--each", join(directory, "titles")),
+  ({ cluster, site } = testbed);
+  await Promise.all([
+    publish("--each", locateTitle("")),
     publish(formatOriginUrl("cdn", "master.m3u8"), "--name", "cdn"),
     publish(formatOriginUrl("changed"), "--name", "changed"),
   ]);
 });
 
-after(async () => {
-  await Promise.all([chromium?.close(), cluster?.stop()]);
-  site?.stop();
-  await rm(directory, { recursive: true, force: true });
-});
+after(testbed.stop);
 
-const concurrency = Math.min(8, Math.max(2, availableParallelism()));
-
-describe("the package", { concurrency }, () => {
+describe("the package", { concurrency: TEST_CONCURRENCY }, () => {
   it("gives Firefox the pieces of Chromium, after a start from the server", async (test) => {
     const context = await openFirefox(test);
     const { viewer, record } = await pairTabs(
@@ -311,14 +269,10 @@ describe("the package", { concurrency }, () => {
       ];
     const first = await waitForJoin(0);
 
-    await tab.page.evaluate(() => {
-      const { now } = Date;
-      Date.now = () => now() + 600_000;
-    });
+    await tab.simulateSleep();
     assert.equal((await waitForJoin(1)).peerId, first.peerId);
 
-    const devTools = await tab.page.createCDPSession();
-    await devTools.send("Storage.clearDataForOrigin", { origin: site.url, storageTypes: "all" });
+    await tab.evictStorage();
     const afterEviction = await waitForJoin(2);
     assert.notEqual(afterEviction.peerId, first.peerId);
     assert.equal(afterEviction.cachedPieceCount, 0);
@@ -341,8 +295,7 @@ describe("the package", { concurrency }, () => {
       return (await readTitleId(newcomer, 0)) !== firstTitleId;
     });
 
-    const devTools = await tab.page.createCDPSession();
-    await devTools.send("Storage.clearDataForOrigin", { origin: site.url, storageTypes: "all" });
+    await tab.evictStorage();
 
     assert.equal(await readTitleId(tab, 1), firstTitleId);
     await tab.seek(90);
@@ -409,10 +362,7 @@ describe("the package", { concurrency }, () => {
         ),
     );
 
-    await tab.page.evaluate(() => {
-      const { now } = Date;
-      Date.now = () => now() + 600_000;
-    });
+    await tab.simulateSleep();
 
     const { state } = await tab.waitFor("the next join", (record) => record.state !== "active");
     assert.equal(state, "refused");
@@ -434,14 +384,14 @@ describe("the package", { concurrency }, () => {
     await tab.playFor(0.5);
     await tab.seek(70);
 
-    await tab.checkPlayback(join(directory, "cdn"));
+    await tab.checkPlayback(locateOrigin("cdn"));
     const { originBytes, bypassedRequestCount } = await tab.readRecord();
     assert.ok(originBytes > 0);
     assert.equal(bypassedRequestCount, 0);
   });
 
   it("does not bypass an origin whose bytes have changed", async (test) => {
-    const segmentPath = join(directory, "changed/index0.ts");
+    const segmentPath = join(locateOrigin("changed"), "index0.ts");
     await writeFile(segmentPath, (await readFile(segmentPath)).fill(7, 5_000, 5_100));
     const tab = await openTab(test);
     await startSowatch(tab, { title: "changed", url: formatOriginUrl("changed") });

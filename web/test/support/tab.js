@@ -29,6 +29,20 @@ export class Tab {
     return this.page.$eval("video", (video, each) => (video.currentTime = each), seconds);
   }
 
+  /** Advances the date but not the monotonic clock, which ends the session. */
+  simulateSleep() {
+    return this.page.evaluate(() => {
+      const { now } = Date;
+      Date.now = () => now() + 600_000;
+    });
+  }
+
+  async evictStorage() {
+    const { origin } = new URL(this.page.url());
+    const devTools = await this.page.createCDPSession();
+    await devTools.send("Storage.clearDataForOrigin", { origin, storageTypes: "all" });
+  }
+
   async readRecord() {
     const record = await this.page.evaluate(() => window.readRecord());
     return { ...record, listEvents: (type) => record.events.filter((each) => each.type === type) };
