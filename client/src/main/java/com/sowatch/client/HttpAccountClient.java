@@ -140,7 +140,12 @@ public final class HttpAccountClient implements AccountClient {
   @Override
   public TitleDescriptor renewDescriptor(TitleDescriptor previous, Credential credential)
       throws IOException {
-    String path = formatDescriptorPath(previous.name()) + "&id=" + previous.title().id();
+    String path =
+        "%s&id=%s&digest=%s"
+            .formatted(
+                formatDescriptorPath(previous.name()),
+                previous.title().id(),
+                previous.manifestDigest());
     return sendRequest("GET", path, credential, this::parseDescriptor);
   }
 

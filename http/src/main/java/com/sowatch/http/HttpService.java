@@ -45,6 +45,7 @@ public final class HttpService implements AutoCloseable {
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final EventLoopGroup eventLoops;
   private final Channel listener;
+  private volatile int maxHeaderBytes = MAX_HEADER_BYTES;
 
   /** Answers a call. {@link IllegalArgumentException} gives 400, {@link HttpError} its status. */
   @FunctionalInterface
@@ -204,7 +205,7 @@ public final class HttpService implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private static void addCodecs(Channel channel, @Nullable SslContext tlsContext) {
+  private void addCodecs(Channel channel, @Nullable SslContext tlsContext) {
     if (tlsContext != null) {
       SslHandler tlsHandler = tlsContext.newHandler(channel.alloc());
       // The connection's own timer covers the handshake.
@@ -215,13 +216,18 @@ public final class HttpService implements AutoCloseable {
     HttpDecoderConfig config =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_HEADER_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxHeaderSize(maxHeaderBytes)
             .setMaxChunkSize(HttpConnection.BLOCK_BYTES);
     channel.pipeline().addLast(new HttpServerCodec(config), new HttpServerExpectContinueHandler());
   }
 
   private void startCall(HttpCall call) {
     executor.execute(() -> router.answerCall(call));
+  }
+
+  /** Sets the limit on a request's headers, which each connection may hold in memory. */
+  public void setMaxHeaderBytes(int byteCount) {
+    maxHeaderBytes = byteCount;
   }
 
   /** Checks the credential of a call again, for a response that lasts. */

@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** An identity provider on loopback: it signs tokens, and serves its JWKS. */
@@ -27,6 +28,14 @@ final class IdentityProvider implements AutoCloseable {
   final JWK firstKey = generateKey();
   volatile List<JWK> publishedKeys = List.of(firstKey);
   volatile boolean isDown;
+  volatile int downStatus = 503;
+
+  /** If set, the JSON that replaces that of {@link #publishedKeys}. */
+  volatile String document;
+
+  /** The client's port of each request. */
+  final List<Integer> clientPorts = new CopyOnWriteArrayList<>();
+
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
@@ -34,8 +43,10 @@ final class IdentityProvider implements AutoCloseable {
     server.createContext(
         "/jwks",
         exchange -> {
-          exchange.sendResponseHeaders(isDown ? 503 : 200, 0);
-          exchange.getResponseBody().write(new JWKSet(publishedKeys).toString().getBytes(UTF_8));
+          clientPorts.add(exchange.getRemoteAddress().getPort());
+          exchange.sendResponseHeaders(isDown ? downStatus : 200, 0);
+          String body = document == null ? new JWKSet(publishedKeys).toString() : document;
+          exchange.getResponseBody().write(body.getBytes(UTF_8));
           exchange.close();
         });
     server.start();
@@ -81,11 +92,14 @@ final class IdentityProvider implements AutoCloseable {
   }
 
   static String signToken(JWTClaimsSet.Builder claims, JWK key, JWSAlgorithm algorithm) {
-    var token =
-        new SignedJWT(
-            new JWSHeader.Builder(algorithm).keyID(key.getKeyID()).build(), claims.build());
+    return signToken(claims, key, new JWSHeader.Builder(algorithm));
+  }
+
+  static String signToken(JWTClaimsSet.Builder claims, JWK key, JWSHeader.Builder header) {
+    var token = new SignedJWT(header.keyID(key.getKeyID()).build(), claims.build());
     try {
-      token.sign(new DefaultJWSSignerFactory().createJWSSigner(key, algorithm));
+      token.sign(
+          new DefaultJWSSignerFactory().createJWSSigner(key, token.getHeader().getAlgorithm()));
     } catch (JOSEException e) {
       throw new IllegalArgumentException(e);
     }

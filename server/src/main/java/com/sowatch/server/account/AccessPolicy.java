@@ -22,12 +22,23 @@ interface AccessPolicy {
   Entitlement authorizeCredential(HttpCall call, @Nullable Token previous)
       throws HttpError, InterruptedException;
 
-  /** Throws 403 unless the title {@code name} is granted to a caller that may have no peer id. */
-  default void authorizeTitle(HttpCall call, String name) throws HttpError, InterruptedException {}
+  /** Returns the titles of a caller that may have no peer id. */
+  default Entitlement authorizeTitles(HttpCall call) throws HttpError, InterruptedException {
+    return new Entitlement(0, _ -> true);
+  }
+
+  /** Returns whether the caller proves that it was granted {@code name}, perhaps no longer. */
+  default boolean hasGrantedTitle(HttpCall call, String name) {
+    return true;
+  }
 
   /** Authorizes a descriptor. {@code viewer} is the caller's authentic, unexpired credential. */
   Entitlement authorizeDescriptor(HttpCall call, Token viewer)
       throws HttpError, InterruptedException;
+
+  static HttpError rejectRevokedUser() {
+    return new HttpError(403, "the operator has revoked this user's access");
+  }
 
   static HttpError rejectRevokedId() {
     return new HttpError(401, "the credential's peer id is revoked; get a new credential");

@@ -63,6 +63,12 @@ public final class AccountService implements AutoCloseable {
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(2);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A login token may list about 2,000 titles. */
+  private static final int MAX_LOGIN_HEADER_BYTES = 64 << 10;
+
+  /** Tells a deleted title from one that was never published, which a page may load by itself. */
+  private static final String TITLE_DELETED_CODE = "title_deleted";
+
   private final AccountConfig config;
   private final CloseStack resources;
   private final ReloadingSecret<AccountKeys> keys;
@@ -132,6 +138,7 @@ public final class AccountService implements AutoCloseable {
         new AccountMetrics(trackers, admin.getClock(), catalogue, config.tls(), config.healthTls());
     if (jwks != null) {
       metrics.addJwksGauge(jwks);
+      http.setMaxHeaderBytes(MAX_LOGIN_HEADER_BYTES);
     }
     http.addRoute(
         "POST",
@@ -213,6 +220,7 @@ public final class AccountService implements AutoCloseable {
 
   /** Only the session key of an earlier credential can claim a peer id. */
   private void sendCredential(HttpCall call) throws IOException, InterruptedException {
+    forbidCaching(call);
     String address = call.getQueryParameter("address");
     if (address != null && !config.attestsRequestedAddresses()) {
       throw new HttpError(403, "address is not allowed: attests_requested_addresses is false");
@@ -230,21 +238,26 @@ public final class AccountService implements AutoCloseable {
     Credential credential =
         keys.readValue().issueCredential(Role.VIEWER, entitlement.peerId(), expiry, attested);
     var grant = new CredentialGrant(credential, config.credentialSeconds());
-    sendSecret(
-        call,
+    call.sendBytes(
+        200,
+        "application/json",
         new JoinGrant(grant, findFirstDescriptor(call, credential.token(), entitlement)).toJson());
   }
 
-  /** A browser loads from its origin after a 429, so a refusal of the title takes precedence. */
+  /** A browser loads from its origin after a 429 or 503, so a refusal takes precedence. */
   private Entitlement authorizeCredential(HttpCall call, @Nullable Token previous)
       throws HttpError, InterruptedException {
     try {
       return access.authorizeCredential(call, previous);
     } catch (HttpError e) {
       if (e.getStatus() == 429 && call.getQueryParameter("title") != null) {
-        String name = findTitleName(call);
-        access.authorizeTitle(call, name);
-        checkNotStopped(call, new TitleSelector(name, parseTitleId(call)));
+        String name = findGrantedName(call, access.authorizeTitles(call));
+        var title = new TitleSelector(name, parseTitleId(call));
+        checkNotStopped(call, title);
+        throw markIfDeleted(e, title);
+      }
+      if (e.getStatus() == 503 && previous != null) {
+        checkNotRevoked(previous);
       }
       throw e;
     }
@@ -260,7 +273,7 @@ public final class AccountService implements AutoCloseable {
       return null;
     }
     try {
-      String name = findTitleName(call);
+      String name = findGrantedName(call, entitlement);
       var title = new TitleSelector(name, parseTitleId(call));
       return locations.isCached(title) && findStoppedRecord(title) == null
           ? createDescriptor(call, name, viewer, entitlement)
@@ -271,6 +284,7 @@ public final class AccountService implements AutoCloseable {
   }
 
   private void sendDescriptor(HttpCall call) throws IOException, InterruptedException {
+    forbidCaching(call);
     Token viewer = authenticator.findViewerToken(call.findBearerCredential(), readTime());
     if (!catalogue.isCurrent()) {
       markStale(call); // Also a 401, since this service may have missed a key rotation.
@@ -283,28 +297,65 @@ public final class AccountService implements AutoCloseable {
     try {
       entitlement = access.authorizeDescriptor(call, viewer);
     } catch (HttpError e) {
-      // A viewer plays on without a valid login token, so its renewal must show a withdrawal.
-      if (e.getStatus() != 403 && parseTitleId(call) != null) {
-        checkNotStopped(call, new TitleSelector(findTitleName(call), parseTitleId(call)));
+      if (e.getStatus() == 503 || ServiceRequests.LOGIN_REJECTED_CODE.equals(e.getCode())) {
+        checkEarlierGrant(call, viewer);
       }
       throw e;
     }
-    sendSecret(call, createDescriptor(call, findTitleName(call), viewer, entitlement).toJson());
+    String name = findGrantedName(call, entitlement);
+    call.sendBytes(
+        200, "application/json", createDescriptor(call, name, viewer, entitlement).toJson());
+  }
+
+  /**
+   * A viewer keeps its pass after a failed login, so that renewal must show a withdrawal or a
+   * revocation. Only a caller that proves an earlier grant of the title learns its state.
+   */
+  private void checkEarlierGrant(HttpCall call, Token viewer)
+      throws HttpError, InterruptedException {
+    String name = call.getQueryParameter("title");
+    Integer titleId = parseTitleId(call);
+    if (name != null && !name.isEmpty() && titleId != null) {
+      var title = new TitleSelector(name, titleId);
+      TitleRecord record = title.findRecord(catalogue);
+      if (access.hasGrantedTitle(call, name)
+          || (record != null
+              && record.entry().manifestDigest().equals(call.getQueryParameter("digest")))) {
+        checkNotStopped(call, title);
+        TitleLocation location = locations.findCachedLocation(title);
+        if (location != null) {
+          checkWithServers(title, location);
+        }
+      }
+    }
+    checkNotRevoked(viewer);
+  }
+
+  private void checkNotRevoked(Token viewer) throws HttpError {
+    if (revocations.getSubjects().containsPeer(viewer.peerId())) {
+      throw AccessPolicy.rejectRevokedUser();
+    }
   }
 
   private TitleDescriptor createDescriptor(
       HttpCall call, String name, Token viewer, Entitlement entitlement)
       throws IOException, InterruptedException {
-    entitlement.checkTitle(name);
     Endpoint attested = viewer.attestedAddress();
     InetAddress address =
         attested != null
             ? attested.toSocketAddress().getAddress()
             : proxies.findClientAddress(
                 call.getRemoteAddress().getAddress(), call::findRequestHeader);
-    TitleLocation location = locateTitle(call, name, address);
+    var title = new TitleSelector(name, parseTitleId(call));
+    TitleLocation location;
+    try {
+      location = locateTitle(call, title, address);
+    } catch (HttpError e) {
+      throw markIfDeleted(e, title);
+    }
     revocations.awaitFirstUpdate(); // A new service can locate a title before it has polled them.
     if (revocations.getSubjects().containsPeer(viewer.peerId())) {
+      access.authorizeDescriptor(call, viewer); // A viewer stops for its 403, and not for a 401.
       throw AccessPolicy.rejectRevokedId();
     }
     CatalogueEntry entry = location.entry();
@@ -350,7 +401,8 @@ public final class AccountService implements AutoCloseable {
         location.version(), record != null && record.isAvailable() ? record.version() : 0);
   }
 
-  private String findTitleName(HttpCall call) throws HttpError {
+  /** The 403 for a title outside {@code entitlement} is the same whether or not it exists. */
+  private String findGrantedName(HttpCall call, Entitlement entitlement) throws HttpError {
     String name = call.getQueryParameter("title");
     Integer titleId = parseTitleId(call);
     if (name != null && !name.isEmpty()) {
@@ -360,6 +412,7 @@ public final class AccountService implements AutoCloseable {
       } catch (IllegalArgumentException e) {
         throw new HttpError(404, "no title has that name: " + e.getMessage());
       }
+      entitlement.checkTitle(name);
       return name;
     }
     if (titleId == null) {
@@ -369,6 +422,8 @@ public final class AccountService implements AutoCloseable {
       throw new HttpError(403, "an id without a title needs grants_copies, which is false");
     }
     TitleRecord record = catalogue.getEffectiveRecords().findRecord(titleId);
+    // The pattern * matches the empty name, and no prefix or name of a title does.
+    entitlement.checkTitle(record == null ? "" : record.entry().name());
     if (record == null) {
       throw new HttpError(404, "no title has the id " + titleId);
     }
@@ -397,27 +452,38 @@ public final class AccountService implements AutoCloseable {
   }
 
   /** A cached location, or a restored tracker's, may be that of a withdrawn title. */
-  private TitleLocation locateTitle(HttpCall call, String name, InetAddress address)
+  private TitleLocation locateTitle(HttpCall call, TitleSelector title, InetAddress address)
       throws IOException, InterruptedException {
-    Integer titleId = parseTitleId(call);
-    var title = new TitleSelector(name, titleId);
     checkNotStopped(call, title);
     TitleLocation location = locations.locateTitle(title, address);
     checkAvailable(location.entry());
+    checkWithServers(title, location);
+    return location;
+  }
+
+  /** While no tracker confirms the catalogue, the title's servers may know of later changes. */
+  private void checkWithServers(TitleSelector title, TitleLocation location)
+      throws HttpError, InterruptedException {
     if (catalogue.isCurrent()) {
       withdrawalProbe.discardResults();
-      return location;
+      return;
     }
     TitleRecord.State state =
         withdrawalProbe.findState(location, locations.removeOmittedServers(location).servers());
-    if (state == TitleRecord.State.DELETED && titleId == null) {
-      throw new HttpError(
-          503, "the title is deleted, and the trackers cannot name a successor now");
+    if (state == TitleRecord.State.DELETED && title.titleId() == null) {
+      throw new HttpError(503, "the title is deleted, and the trackers cannot name a successor now")
+          .withCode(TITLE_DELETED_CODE);
     }
     if (state != TitleRecord.State.AVAILABLE) {
       throw new HttpError(410, new TitleRecord(location.entry(), state, 0, 0).describeState());
     }
-    return location;
+  }
+
+  private HttpError markIfDeleted(HttpError error, TitleSelector title) {
+    TitleRecord record = title.findRecord(catalogue);
+    return record != null && record.state() == TitleRecord.State.DELETED
+        ? error.withCode(TITLE_DELETED_CODE)
+        : error;
   }
 
   private void checkNotStopped(HttpCall call, TitleSelector title) throws HttpError {
@@ -459,8 +525,8 @@ public final class AccountService implements AutoCloseable {
     call.setResponseHeader(ServiceRequests.STALE_HEADER, "true");
   }
 
-  private static void sendSecret(HttpCall call, byte[] json) throws IOException {
+  /** Grants have secrets, and an undo ends a refusal. */
+  static void forbidCaching(HttpCall call) {
     call.setResponseHeader("Cache-Control", "no-store");
-    call.sendBytes(200, "application/json", json);
   }
 }

@@ -1,11 +1,17 @@
 package com.sowatch.server.account;
 
+import com.google.common.collect.Comparators;
+import com.google.common.primitives.Longs;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.util.JSONObjectUtils;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.protocol.io.ServiceRequests;
 import com.sowatch.protocol.io.Urls;
 import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.server.catalogue.StoredCopy;
 import com.sowatch.source.net.LogThrottle;
+import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -15,11 +21,14 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,28 +41,47 @@ final class JwksCache implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(JwksCache.class);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(60);
 
-  /** Anyone can request a refresh, with a token that names an unknown key. */
-  private static final Duration MIN_REFRESH_SPACING = Duration.ofSeconds(1);
+  /** An expired token causes a fetch only if the latest one is older. */
+  private static final int MAX_RESULT_AGE_MS = 15_000;
 
+  /** Anyone can request a fetch, with a forged token. More a minute are spaced further apart. */
+  private static final int MAX_ORDINARY_FETCH_COUNT = 5;
+
+  private static final int RATE_WINDOW_MS = 60_000;
+  private static final Duration MIN_FETCH_SPACING = Duration.ofSeconds(1);
+  private static final Duration THROTTLED_FETCH_SPACING = Duration.ofSeconds(6);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
 
   private record StoredKeys(URI url, String jwks) {}
 
+  private enum Outcome {
+    FETCHED,
+    /** No proof of an outage: a 429, or a failure after enough fetches to trip a rate limit. */
+    INCONCLUSIVE,
+    OUTAGE
+  }
+
+  private record Result(Outcome outcome, long timeMs) {}
+
   private final URI url;
-  private final HttpClient client;
+  private final SSLContext tlsContext;
   private final @Nullable StoredCopy<StoredKeys> file;
   private final Semaphore refreshRequests = new Semaphore(0);
   private final LogThrottle throttle = new LogThrottle();
   private final Thread thread = Thread.ofVirtual().unstarted(this::refreshUntilInterrupted);
-  private volatile CountDownLatch nextRefresh = new CountDownLatch(1);
+  private final CountDownLatch firstRefresh = new CountDownLatch(1);
+  private volatile CountDownLatch nextRefresh = firstRefresh;
   private volatile JWKSet keys = new JWKSet();
-  private volatile boolean isFailing;
+  private volatile Result result = new Result(Outcome.FETCHED, MonotonicClock.readMs());
+
+  // Owned by the fetching thread.
+  private final List<Long> successTimesMs = new ArrayList<>();
+  private Duration retryDelay = Duration.ZERO;
 
   private JwksCache(LoginConfig config, @Nullable Path storedCopy) throws IOException {
     url = config.jwksUrl();
-    client =
-        HttpClient.newBuilder().sslContext(ClientTls.createContext(config.trustFile())).build();
+    tlsContext = ClientTls.createContext(config.trustFile());
     file =
         storedCopy == null
             ? null
@@ -61,7 +89,7 @@ final class JwksCache implements AutoCloseable {
     StoredKeys stored = file == null ? null : file.readContent();
     if (stored != null && stored.url.equals(url)) {
       try {
-        keys = JWKSet.parse(stored.jwks);
+        keys = parseKeys(stored.jwks);
       } catch (ParseException e) {
         LOGGER.warn("Ignoring {}: {}", storedCopy, e.getMessage());
       }
@@ -80,7 +108,16 @@ final class JwksCache implements AutoCloseable {
 
   /** Returns whether the latest fetch failed. */
   boolean isFailing() {
-    return isFailing;
+    return result.outcome != Outcome.FETCHED;
+  }
+
+  /** Returns whether the provider is down, by a fetch within {@link #MAX_RESULT_AGE_MS}. */
+  boolean detectOutage() throws InterruptedException {
+    firstRefresh.await();
+    if (MonotonicClock.readMs() - result.timeMs > MAX_RESULT_AGE_MS) {
+      refreshKeys();
+    }
+    return result.outcome == Outcome.OUTAGE;
   }
 
   /**
@@ -92,17 +129,16 @@ final class JwksCache implements AutoCloseable {
     if (refreshRequests.availablePermits() == 0) {
       refreshRequests.release();
     }
-    if (isFailing) {
+    if (isFailing()) {
       return false;
     }
     refresh.await();
-    return !isFailing;
+    return !isFailing();
   }
 
   @Override
   public void close() {
     thread.interrupt();
-    client.shutdownNow();
     if (file != null) {
       file.flushContent();
     }
@@ -116,36 +152,50 @@ final class JwksCache implements AutoCloseable {
         CountDownLatch refresh = nextRefresh;
         nextRefresh = new CountDownLatch(1);
         try {
-          isFailing = !tryUpdateKeys();
+          result = new Result(updateKeys(), MonotonicClock.readMs());
         } finally {
           refresh.countDown();
         }
-        Thread.sleep(MIN_REFRESH_SPACING);
-        Duration delay = isFailing ? FETCH_TIMEOUT : REFRESH_INTERVAL;
-        var _ = refreshRequests.tryAcquire(delay.toMillis(), TimeUnit.MILLISECONDS);
+        if (isFailing()) {
+          Thread.sleep(Comparators.max(THROTTLED_FETCH_SPACING, retryDelay));
+        } else {
+          Duration spacing =
+              countRecentSuccesses() < MAX_ORDINARY_FETCH_COUNT
+                  ? MIN_FETCH_SPACING
+                  : THROTTLED_FETCH_SPACING;
+          Thread.sleep(spacing);
+          var _ =
+              refreshRequests.tryAcquire(
+                  REFRESH_INTERVAL.minus(spacing).toMillis(), TimeUnit.MILLISECONDS);
+        }
       }
     } catch (InterruptedException e) {
-      isFailing = true;
+      result = new Result(Outcome.INCONCLUSIVE, MonotonicClock.readMs());
       nextRefresh.countDown();
     }
   }
 
-  private boolean tryUpdateKeys() throws InterruptedException {
+  private int countRecentSuccesses() {
+    long minTimeMs = MonotonicClock.readMs() - RATE_WINDOW_MS;
+    successTimesMs.removeIf(timeMs -> timeMs < minTimeMs);
+    return successTimesMs.size();
+  }
+
+  private Outcome updateKeys() throws InterruptedException {
+    boolean isRateLimited = countRecentSuccesses() > MAX_ORDINARY_FETCH_COUNT;
+    retryDelay = Duration.ZERO;
     try {
-      JWKSet fetched = JWKSet.parse(fetchDocument()).toPublicJWKSet();
-      if (fetched.isEmpty()) {
-        throw new IOException("it has no public key");
-      }
-      if (!fetched.equals(keys)) {
-        keys = fetched;
-        if (file != null) {
-          file.setPendingContent(new StoredKeys(url, fetched.toString()));
+      HttpResponse<String> response = fetchDocument();
+      if (response.statusCode() != 200) {
+        if (response.statusCode() == 429) {
+          isRateLimited = true;
+          retryDelay = readRetryDelay(response);
         }
+        throw new IOException("HTTP status " + response.statusCode());
       }
-      if (file != null) {
-        file.startFlush();
-      }
-      return true;
+      storeKeys(parseKeys(response.body()));
+      successTimesMs.add(MonotonicClock.readMs());
+      return Outcome.FETCHED;
     } catch (IOException | ParseException | RuntimeException e) {
       if (!thread.isInterrupted() && throttle.tryAcquire()) {
         LOGGER.warn(
@@ -156,28 +206,75 @@ final class JwksCache implements AutoCloseable {
                 ? ServiceRequests.describeFailure(failure)
                 : e.getMessage());
       }
-      return false;
+      return isRateLimited ? Outcome.INCONCLUSIVE : Outcome.OUTAGE;
     }
   }
 
-  private String fetchDocument() throws IOException, InterruptedException {
-    var future =
-        client.sendAsync(
-            HttpRequest.newBuilder(url).build(),
-            BodyHandlers.limiting(BodyHandlers.ofString(), MAX_RESPONSE_BYTES));
-    try {
-      HttpResponse<String> response = future.get(FETCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-      ClientTls.checkServerCertificate(response);
-      if (response.statusCode() != 200) {
-        throw new IOException("HTTP status " + response.statusCode());
+  private void storeKeys(JWKSet fetched) {
+    if (fetched.isEmpty() && throttle.tryAcquire()) {
+      LOGGER.warn("The JWKS of {} has no usable key, so all logins fail", Urls.formatOrigin(url));
+    }
+    if (!fetched.equals(keys)) {
+      keys = fetched;
+      if (file != null) {
+        file.setPendingContent(new StoredKeys(url, fetched.toString()));
       }
-      return response.body();
+    }
+    if (file != null) {
+      file.startFlush();
+    }
+  }
+
+  /** Skips unusable keys, as RFC 7517 section 5 says. The library would refuse the whole set. */
+  private static JWKSet parseKeys(String document) throws ParseException {
+    List<Object> members = JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(document), "keys");
+    if (members == null) {
+      throw new ParseException("the member keys is missing", 0);
+    }
+    List<JWK> parsedKeys = new ArrayList<>();
+    for (Object member : members) {
+      try {
+        parsedKeys.add(JWK.parse(Json.toText(member)));
+      } catch (ParseException | RuntimeException e) {
+        LOGGER.debug("Ignoring a key of the JWKS: {}", e.getMessage());
+      }
+    }
+    return new JWKSet(parsedKeys).toPublicJWKSet();
+  }
+
+  /** A date in {@code Retry-After} counts as the longest delay. */
+  private static Duration readRetryDelay(HttpResponse<?> response) {
+    Long seconds = Longs.tryParse(response.headers().firstValue("Retry-After").orElse("0"));
+    return seconds == null
+        ? REFRESH_INTERVAL
+        : Comparators.min(Duration.ofSeconds(seconds), REFRESH_INTERVAL);
+  }
+
+  /** Each fetch has its own client, since a pooled HTTP/2 connection outlives its timeouts. */
+  private HttpResponse<String> fetchDocument() throws IOException, InterruptedException {
+    HttpClient client =
+        HttpClient.newBuilder()
+            .sslContext(tlsContext)
+            .followRedirects(
+                url.getScheme().equals("https")
+                    ? HttpClient.Redirect.NORMAL
+                    : HttpClient.Redirect.NEVER)
+            .build();
+    try {
+      HttpResponse<String> response =
+          client
+              .sendAsync(
+                  HttpRequest.newBuilder(url).build(),
+                  BodyHandlers.limiting(BodyHandlers.ofString(), MAX_RESPONSE_BYTES))
+              .get(FETCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      ClientTls.checkServerCertificate(response);
+      return response;
     } catch (ExecutionException e) {
       throw new IOException(e.getMessage(), e);
     } catch (TimeoutException e) {
       throw new IOException("timed out after " + FETCH_TIMEOUT.toSeconds() + " s", e);
     } finally {
-      future.cancel(true);
+      client.shutdownNow();
     }
   }
 }

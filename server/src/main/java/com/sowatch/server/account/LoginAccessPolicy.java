@@ -53,8 +53,14 @@ final class LoginAccessPolicy implements AccessPolicy {
   }
 
   @Override
-  public void authorizeTitle(HttpCall call, String name) throws HttpError, InterruptedException {
-    new Entitlement(0, verifyLogin(call, null)::grantsTitle).checkTitle(name);
+  public Entitlement authorizeTitles(HttpCall call) throws HttpError, InterruptedException {
+    return new Entitlement(0, verifyLogin(call, null)::grantsTitle);
+  }
+
+  @Override
+  public boolean hasGrantedTitle(HttpCall call, String name) {
+    Login login = verifier.findFormerLogin(call.findRequestHeader(ServiceRequests.LOGIN_HEADER));
+    return login != null && login.grantsTitle(name);
   }
 
   @Override
@@ -77,7 +83,7 @@ final class LoginAccessPolicy implements AccessPolicy {
                     && !credential.isExpired(clock.instant().getEpochSecond())
                     && ownsCredential(subject, credential));
     if (revokedSubjects.get().containsSubject(login.subject())) {
-      throw new HttpError(403, "the operator has revoked this user's access");
+      throw AccessPolicy.rejectRevokedUser();
     }
     return login;
   }

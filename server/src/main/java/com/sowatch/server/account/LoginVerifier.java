@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
@@ -58,13 +59,23 @@ final class LoginVerifier {
     this.config = config;
     this.jwks = jwks;
     this.clock = clock;
+    // RFC 7515 section 4.1.9 makes the prefix optional.
     signatureVerifier.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-    signatureVerifier.setJWSKeySelector(
+            JOSEObjectType.JWT,
+            new JOSEObjectType("application/jwt"),
+            new JOSEObjectType("at+jwt"),
+            new JOSEObjectType("application/at+jwt"),
+            null));
+    var keySelector =
         new JWSVerificationKeySelector<>(
             config.algorithms().stream().map(JWSAlgorithm::parse).collect(Collectors.toSet()),
-            (selector, _) -> selector.select(jwks.getKeys())));
+            (selector, _) -> selector.select(jwks.getKeys()));
+    // A header's certificate thumbprint would exclude every key that omits its own.
+    signatureVerifier.setJWSKeySelector((header, context) ->
+        keySelector.selectJWSKeys(
+            new JWSHeader.Builder(header.getAlgorithm()).keyID(header.getKeyID()).build(),
+            context));
     signatureVerifier.setJWTClaimsSetVerifier(null);
     claimsVerifier =
         new DefaultJWTClaimsVerifier<>(
@@ -106,6 +117,20 @@ final class LoginVerifier {
     }
   }
 
+  /** Returns the claims of a token that is valid but for its expiry, or null. Fetches no key. */
+  @Nullable Login findFormerLogin(@Nullable String text) {
+    if (text == null) {
+      return null;
+    }
+    try {
+      JWTClaimsSet claims = signatureVerifier.process(SignedJWT.parse(text), null);
+      verifyWithoutExpiry(claims);
+      return new Login(claims.getSubject(), readTitlePatterns(claims));
+    } catch (ParseException | BadJOSEException | JOSEException | HttpError _) {
+      return null;
+    }
+  }
+
   private JWTClaimsSet readSignedClaims(String text)
       throws ParseException, BadJOSEException, JOSEException, HttpError, InterruptedException {
     JWKSet keys = jwks.getKeys();
@@ -143,12 +168,16 @@ final class LoginVerifier {
           claims.getExpirationTime().toInstant().plusSeconds(config.outageGraceSeconds());
       if (!clock.instant().isBefore(graceEnd)
           || !hasCredential.test(claims.getSubject())
-          || jwks.refreshKeys()) {
+          || !jwks.detectOutage()) {
         throw e;
       }
-      var extended = new JWTClaimsSet.Builder(claims).claim("exp", graceEnd.getEpochSecond());
-      claimsVerifier.verify(extended.build(), null);
+      verifyWithoutExpiry(claims);
     }
+  }
+
+  private void verifyWithoutExpiry(JWTClaimsSet claims) throws BadJWTException {
+    var extended = new JWTClaimsSet.Builder(claims).claim("exp", clock.instant().getEpochSecond());
+    claimsVerifier.verify(extended.build(), null);
   }
 
   private List<String> readTitlePatterns(JWTClaimsSet claims) throws HttpError {

@@ -173,6 +173,7 @@ final class OriginRoutes implements AutoCloseable {
   }
 
   private Request authorizeCall(HttpCall call) throws HttpError {
+    AccountService.forbidCaching(call);
     String header = Objects.requireNonNullElse(call.findRequestHeader("Authorization"), "");
     String pass =
         header.startsWith(PieceProtocol.PASS_PREFIX)
@@ -205,7 +206,6 @@ final class OriginRoutes implements AutoCloseable {
     if (!record.isAvailable()) {
       throw new HttpError(410, record.describeState());
     }
-    call.setResponseHeader("Cache-Control", "no-store");
     return new Request(call, record.entry(), AccessPass.parse(pass).expiryEpochSecond());
   }
 
