@@ -1,6 +1,7 @@
 package com.sowatch.core;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.google.common.collect.ImmutableSet;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.ViewerIds;
@@ -28,7 +29,8 @@ public record PeerPolicy(
   public PeerPolicy {
     Arguments.checkRange("rollout_percent", rolloutPercent, 0, 100);
     serverOnlyTitles = Set.copyOf(serverOnlyTitles);
-    serverOnlyTitleIds = Set.copyOf(Objects.requireNonNullElse(serverOnlyTitleIds, Set.of()));
+    serverOnlyTitleIds =
+        ImmutableSet.copyOf(Objects.requireNonNullElse(serverOnlyTitleIds, Set.of()));
   }
 
   public PeerPolicy(boolean isEnabled, int rolloutPercent) {

@@ -1,6 +1,7 @@
 package com.sowatch.core;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.google.common.collect.ImmutableSet;
 import com.sowatch.protocol.Arguments;
 import java.util.Objects;
 import java.util.Set;
@@ -32,8 +33,9 @@ public record ShardPolicy(
     if (!(serverPrice >= 0 && serverPrice <= 1_000)) {
       throw new IllegalArgumentException("serverPrice is " + serverPrice + "; expected 0 to 1000");
     }
-    excludedSourceIds = Set.copyOf(excludedSourceIds);
-    withdrawnTitleIds = Set.copyOf(withdrawnTitleIds);
+    // Set.copyOf probes linearly from the unmixed hash, so it walks whole runs of consecutive ids.
+    excludedSourceIds = ImmutableSet.copyOf(excludedSourceIds);
+    withdrawnTitleIds = ImmutableSet.copyOf(withdrawnTitleIds);
     serverOnlyIsps = Set.copyOf(serverOnlyIsps);
     drainedGroupNames = Set.copyOf(drainedGroupNames);
     // A stored policy may precede these settings.

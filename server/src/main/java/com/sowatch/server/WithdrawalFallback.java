@@ -1,5 +1,6 @@
 package com.sowatch.server;
 
+import com.google.common.collect.ImmutableSet;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Endpoint;
@@ -203,8 +204,8 @@ final class WithdrawalFallback implements AutoCloseable {
     }
     var content =
         new Content(
-            Set.copyOf(unavailableIds),
-            Set.copyOf(statesById.values()),
+            ImmutableSet.copyOf(unavailableIds),
+            ImmutableSet.copyOf(statesById.values()),
             Map.copyOf(trackersByShardId));
     if (!content.equals(storedContent)) {
       file.setPendingContent(content);

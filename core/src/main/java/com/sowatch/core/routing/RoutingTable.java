@@ -1,5 +1,6 @@
 package com.sowatch.core.routing;
 
+import com.google.common.collect.ImmutableMap;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.Map;
@@ -25,7 +26,7 @@ public record RoutingTable(
   public record Migration(TrackerDirectory previousDirectory, int movedPercent) {}
 
   public RoutingTable {
-    splits = Map.copyOf(splits);
+    splits = ImmutableMap.copyOf(splits);
   }
 
   public RoutingTable(TrackerDirectory directory, Map<Integer, TitleSplit> splits) {

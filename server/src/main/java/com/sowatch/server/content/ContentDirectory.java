@@ -2,6 +2,7 @@ package com.sowatch.server.content;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.sowatch.protocol.content.Manifest;
@@ -464,7 +465,7 @@ public final class ContentDirectory implements PieceStore {
 
   private void logNewMismatches() {
     Set<Integer> titleIds =
-        Set.copyOf(
+        ImmutableSet.copyOf(
             Maps.filterEntries(entries, each -> isMismatched(each.getKey(), each.getValue()))
                 .keySet());
     Sets.difference(titleIds, mismatchedTitleIds)

@@ -1,5 +1,7 @@
 package com.sowatch.tracker.control;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
@@ -24,7 +26,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -158,7 +159,7 @@ final class CatalogueIndex {
               .map(entry -> entry.title().id());
       unavailableIdsCopy =
           Stream.concat(unavailableIds.stream(), divergedIds)
-              .collect(Collectors.toUnmodifiableSet());
+              .collect(ImmutableSet.toImmutableSet());
     }
     return unavailableIdsCopy;
   }
@@ -173,7 +174,7 @@ final class CatalogueIndex {
           .forEach(stored ->
               sequences.merge(
                   stored.record().entry().name(), Math.max(1, stored.sequence()), Math::max));
-      withdrawalSequences = Map.copyOf(sequences);
+      withdrawalSequences = ImmutableMap.copyOf(sequences);
     }
     return withdrawalSequences;
   }
@@ -183,7 +184,7 @@ final class CatalogueIndex {
     applyChanges();
     if (contentTags == null) {
       contentTags =
-          Map.copyOf(
+          ImmutableMap.copyOf(
               Maps.transformValues(
                   recordsById,
                   stored -> ContentTag.fromDigest(stored.record().entry().manifestDigest())));
