@@ -33,13 +33,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectWriter;
 
 /** One request and its response. The response is sent by exactly one of the methods for it. */
 public final class HttpCall {
@@ -48,12 +49,12 @@ public final class HttpCall {
 
   private static final int MAX_JSON_BYTES = 1 << 20;
   private static final int MIN_STREAMED_ELEMENT_COUNT = 1_000;
-  private static final int JSON_BLOCK_BYTES = 256 << 10;
-  private static final int MAX_JSON_BLOCK_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 8 / JSON_BLOCK_BYTES, 1, 1_024);
 
-  /** Bounds the heap that slow readers of large responses keep, for all listeners. */
-  private static final Semaphore JSON_BLOCK_PERMITS = new Semaphore(MAX_JSON_BLOCK_COUNT);
+  /** Leaves room for operators' requests while a whole fleet polls. */
+  private static final int MAX_POLL_BLOCK_COUNT = ResponseBuffer.MAX_BLOCK_COUNT * 3 / 4;
+
+  private static final ObjectWriter JSON_WRITER =
+      Json.MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET);
 
   private final HttpConnection connection;
   private final HttpRequest request;
@@ -63,6 +64,7 @@ public final class HttpCall {
   private final CheckedInputStream checkedBody;
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
   private String rawQuery = "";
+  private boolean isPoll;
   private Map<String, String> pathParameters = Map.of();
   private volatile @Nullable ResponseBody responseBody;
   private volatile @Nullable Thread cancellableThread;
@@ -239,6 +241,11 @@ public final class HttpCall {
         new ResponseBody(connection, head, hasBody ? bodyLength : UNKNOWN_LENGTH, isKeepAlive);
   }
 
+  /** Returns the heap that the buffered responses of all listeners may take. */
+  public static long getMaxResponseHeapBytes() {
+    return (long) ResponseBuffer.MAX_BLOCK_COUNT * HttpConnection.BLOCK_BYTES;
+  }
+
   public void sendJson(Object body) throws IOException {
     sendJson(200, body);
   }
@@ -248,17 +255,46 @@ public final class HttpCall {
       streamJson(status, elements);
       return;
     }
-    byte[] bytes = Json.toBytes(body);
-    // The response to a write must not be refused, since the write has taken effect.
-    int blockCount = getMethod().equals("GET") ? bytes.length / JSON_BLOCK_BYTES : 0;
-    int permitCount = Math.min(blockCount, MAX_JSON_BLOCK_COUNT);
-    if (!JSON_BLOCK_PERMITS.tryAcquire(permitCount)) {
-      throw new HttpError(503, "too many large responses are being sent");
+    if (!trySendBufferedJson(status, body)) {
+      if (isRefusable()) {
+        throw new HttpError(503, "too many large responses are being sent");
+      }
+      streamJson(status, body);
     }
-    try {
-      sendBytes(status, "application/json", bytes);
-    } finally {
-      JSON_BLOCK_PERMITS.release(permitCount);
+  }
+
+  /**
+   * Declares that the client repeats this request after a 503, whatever its method. A large
+   * response is then refused while others fill their share of the heap.
+   */
+  void markAsPoll() {
+    isPoll = true;
+  }
+
+  /** The response to a write must not be refused, since the write has taken effect. */
+  private boolean isRefusable() {
+    return isPoll || getMethod().equals("GET");
+  }
+
+  private boolean trySendBufferedJson(int status, Object body) throws IOException {
+    try (var buffer =
+        new ResponseBuffer(isPoll ? MAX_POLL_BLOCK_COUNT : ResponseBuffer.MAX_BLOCK_COUNT)) {
+      try {
+        JSON_WRITER.writeValue(buffer, body);
+      } catch (JacksonException e) {
+        if (buffer.isRefused()) {
+          return false;
+        }
+        throw e;
+      }
+      setResponseHeader("Content-Type", "application/json");
+      sendHeaders(status, buffer.getByteCount());
+      buffer.writeTo(getResponseBody());
+      if (buffer.hasReservedBlocks()) {
+        // The reservation also covers the copies that wait for the socket.
+        requireNonNull(responseBody).awaitWrites(0);
+      }
+      return true;
     }
   }
 

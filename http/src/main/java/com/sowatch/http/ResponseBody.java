@@ -137,7 +137,7 @@ final class ResponseBody extends OutputStream {
     return content;
   }
 
-  private void awaitWrites(int maxPendingCount) throws IOException {
+  void awaitWrites(int maxPendingCount) throws IOException {
     while (pendingWrites.size() > maxPendingCount) {
       ChannelFuture write = pendingWrites.remove();
       if (!write.isDone()) {

@@ -119,6 +119,10 @@ final class Router {
           precondition.handleCall(call);
         }
         call.setPathParameters(parameters);
+        // Whole fleets send these, and repeat them after a failure.
+        if (route.method.equals("POST") && route.access != Access.OPERATOR) {
+          call.markAsPoll();
+        }
         try {
           route.handler.handleCall(call);
         } catch (UncheckedIOException e) {

@@ -167,6 +167,38 @@ class SlowClientTest {
   }
 
   @Test
+  void pollsOfSlowClientsAreBoundedAndLeaveRoomForReadsAndWrites() throws Exception {
+    startService(null, Duration.ofSeconds(60));
+    String text = "x".repeat(16 << 20);
+    service.addRoute("POST", "/poll", Access.PUBLIC, call -> call.sendJson(text));
+    service.addRoute(
+        "GET", "/status", Access.PUBLIC, call -> call.sendJson(text.substring(15 << 20)));
+    service.addRoute("PUT", "/write", Access.PUBLIC, call -> call.sendJson(text));
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      List<String> pollStatuses = new ArrayList<>();
+      for (int i = 0; i < 20; i++) {
+        pollStatuses.add(readStatus(sockets, "POST /poll"));
+      }
+      assertThat(pollStatuses).contains("200", "503");
+      assertThat(readStatus(sockets, "GET /status")).isEqualTo("200");
+      for (int i = 0; i < 8; i++) {
+        assertThat(readStatus(sockets, "PUT /write")).isEqualTo("200");
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  /** Leaves the body unread, and adds the connection to {@code sockets}. */
+  private String readStatus(List<Socket> sockets, String methodAndPath) throws IOException {
+    sockets.add(sendRequest(methodAndPath + " HTTP/1.1\r\nContent-Length: 0\r\n\r\n"));
+    return new String(sockets.getLast().getInputStream().readNBytes(12), US_ASCII).substring(9);
+  }
+
+  @Test
   void uploadAndStreamMayOutlastTheTimeout() throws Exception {
     startService(null, Duration.ofSeconds(1));
     service.addRoute(
