@@ -2,9 +2,9 @@ package com.sowatch.core.index;
 
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
+import com.sowatch.core.TopologyCache;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The ISPs whose viewers neither fetch from peers nor upload. Addresses outside the map are among
@@ -12,11 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServerOnlyIsps {
   private final Set<String> names;
-
-  /** The map for which {@link #containsEveryIsp} was computed. */
-  private @Nullable Topology checkedTopology;
-
-  private boolean containsEveryIsp;
+  private final TopologyCache<Boolean> hasEveryIsp = new TopologyCache<>(this::containsEveryIsp);
 
   ServerOnlyIsps(Set<String> names) {
     this.names = names;
@@ -29,19 +25,13 @@ final class ServerOnlyIsps {
   boolean containsGroup(Topology topology, int group) {
     String name = topology.getIspName(group);
     return names.contains(name)
-        || (name.equals(MapTopology.UNMAPPED_NAME) && containsEveryIsp(topology));
+        || (name.equals(MapTopology.UNMAPPED_NAME) && hasEveryIsp.getValue(topology));
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private boolean containsEveryIsp(Topology topology) {
-    if (topology != checkedTopology) {
-      checkedTopology = topology;
-      containsEveryIsp =
-          topology.getGroupCount() > 1
-              && IntStream.range(0, topology.getGroupCount())
-                  .mapToObj(topology::getIspName)
-                  .allMatch(name -> names.contains(name) || name.equals(MapTopology.UNMAPPED_NAME));
-    }
-    return containsEveryIsp;
+    return topology.getGroupCount() > 1
+        && IntStream.range(0, topology.getGroupCount())
+            .mapToObj(topology::getIspName)
+            .allMatch(name -> names.contains(name) || name.equals(MapTopology.UNMAPPED_NAME));
   }
 }

@@ -299,7 +299,9 @@ public final class Shard {
   /** Switches to {@code topology} if it is newer. Viewers get it with their next list. */
   public void setTopology(Topology topology) {
     if (topology.getVersion() > indexes.locator().getTopology().getVersion()) {
-      if (indexes.locator().setTopology(topology)) {
+      boolean haveLocationsChanged = indexes.locator().setTopology(topology);
+      services.ranker.updateTopology();
+      if (haveLocationsChanged) {
         indexes.servers().relocateServers();
       }
       services.listService.recordMapVersion();

@@ -31,6 +31,7 @@ final class ShardServices {
   final UsageProcessor usageProcessor;
   final NoticeIssuer notices;
   final PeerCutoff cutoff;
+  final Ranker ranker;
   final ListService listService;
   final HeartbeatScheduler scheduler;
   final UpgradeFinder upgrades;
@@ -64,7 +65,7 @@ final class ShardServices {
     ledger = new LeaseLedger(shardId, term, tables, indexes.swarms(), nowMs);
     usageProcessor = new UsageProcessor(tables, indexes, ledger, observer);
     notices = new NoticeIssuer(tables, authenticator);
-    var ranker = new Ranker(tables, indexes);
+    ranker = new Ranker(tables, indexes);
     var search = new SourceSearch(tables, indexes, ranker);
     var assigner = new Assigner(tables, indexes.swarms(), ranker, search, ledger, authenticator);
     cutoff = new PeerCutoff(tables, indexes.swarms());

@@ -1,6 +1,5 @@
 package com.sowatch.tracker.admin;
 
-import com.sowatch.alto.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,8 +7,9 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The bytes between the ISPs of one map version. Nearly every exchange adds to it, so it is indexed
- * by group: nested maps of names took a chain of cache misses. Thread-safe.
+ * The bytes between the ISPs of the map versions that have the same {@link IspNames}. Nearly every
+ * exchange adds to it, so it is indexed by group: nested maps of names took a chain of cache
+ * misses. Thread-safe.
  */
 final class IspMatrix {
   /** Bounds the matrix for maps that name very many ISPs. Later ones share the last index. */
@@ -19,7 +19,7 @@ final class IspMatrix {
 
   private static final int SIZE = MAX_ISP_COUNT + 1;
 
-  private final Topology topology;
+  private final IspNames groupIsps;
   private final List<String> ispNames = new ArrayList<>();
   private final Map<String, Integer> indexesByName = new HashMap<>();
 
@@ -28,9 +28,9 @@ final class IspMatrix {
 
   private final AtomicLongArray byteCounts = new AtomicLongArray(SIZE * SIZE);
 
-  IspMatrix(Topology topology) {
-    this.topology = topology;
-    cachedIndexesByGroup = new char[topology.getGroupCount()];
+  IspMatrix(IspNames groupIsps) {
+    this.groupIsps = groupIsps;
+    cachedIndexesByGroup = new char[groupIsps.getGroupCount()];
   }
 
   void addBytes(int sourceGroup, int viewerGroup, long byteCount) {
@@ -41,7 +41,7 @@ final class IspMatrix {
     int index = getIspIndex(firstGroup);
     return index == getIspIndex(secondGroup)
         && (index < MAX_ISP_COUNT
-            || topology.getIspName(firstGroup).equals(topology.getIspName(secondGroup)));
+            || groupIsps.getName(firstGroup).equals(groupIsps.getName(secondGroup)));
   }
 
   /**
@@ -70,7 +70,7 @@ final class IspMatrix {
   private int getIspIndex(int group) {
     int index = cachedIndexesByGroup[group] - 1;
     if (index < 0) {
-      index = getOrAddIsp(topology.getIspName(group));
+      index = getOrAddIsp(groupIsps.getName(group));
       cachedIndexesByGroup[group] = (char) (index + 1);
     }
     return index;

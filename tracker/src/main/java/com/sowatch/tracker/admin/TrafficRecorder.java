@@ -2,6 +2,7 @@ package com.sowatch.tracker.admin;
 
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardObserver;
+import com.sowatch.core.TopologyCache;
 import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.ViewingReport;
 import com.sowatch.tracker.report.ViewingCounters;
@@ -23,7 +24,7 @@ public final class TrafficRecorder {
   final LongAdder crossIspBytes = new LongAdder();
   final LongAdder pieceCount = new LongAdder();
   final LongAdder latePieceCount = new LongAdder();
-  private final Map<Topology, IspMatrix> matrices = new ConcurrentHashMap<>();
+  private final Map<IspNames, IspMatrix> matrices = new ConcurrentHashMap<>();
 
   final ViewingMetrics viewing;
 
@@ -33,6 +34,7 @@ public final class TrafficRecorder {
 
   public ShardObserver createObserver(int shardId) {
     ViewingCounters counters = viewing.getCounters(shardId);
+    var ispNames = new TopologyCache<>(IspNames::fromTopology);
     return new ShardObserver() {
       @Override
       public void onDelivery(
@@ -44,7 +46,8 @@ public final class TrafficRecorder {
           boolean isServer,
           long byteCount) {
         boolean isCrossIsp =
-            recordDelivery(topology, sourceGroup, viewerGroup, isServer, byteCount);
+            recordDelivery(
+                ispNames.getValue(topology), sourceGroup, viewerGroup, isServer, byteCount);
         counters.addDelivery(topology, viewerGroup, isInCohort, titleId, isCrossIsp, byteCount);
       }
 
@@ -69,10 +72,10 @@ public final class TrafficRecorder {
   }
 
   /** Returns whether the bytes came from another ISP. */
-  boolean recordDelivery(
-      Topology topology, int sourceGroup, int viewerGroup, boolean isServer, long byteCount) {
+  private boolean recordDelivery(
+      IspNames ispNames, int sourceGroup, int viewerGroup, boolean isServer, long byteCount) {
     (isServer ? serverBytes : peerBytes).add(byteCount);
-    IspMatrix matrix = matrices.computeIfAbsent(topology, IspMatrix::new);
+    IspMatrix matrix = matrices.computeIfAbsent(ispNames, IspMatrix::new);
     matrix.addBytes(sourceGroup, viewerGroup, byteCount);
     boolean isCrossIsp = !matrix.isSameIsp(sourceGroup, viewerGroup);
     if (isCrossIsp) {

@@ -1,19 +1,18 @@
 package com.sowatch.tracker.report;
 
 import com.sowatch.alto.Topology;
+import com.sowatch.core.TopologyCache;
 import com.sowatch.protocol.ViewingReport;
 import java.util.concurrent.atomic.AtomicLongArray;
-import org.jspecify.annotations.Nullable;
 
 /** One shard's counters. Only its serving thread adds to them, so that needs no atomic update. */
 public final class ViewingCounters {
   private final ViewingRows rows;
   private final AtomicLongArray counts = new AtomicLongArray(ViewingRows.COUNT * Measure.COUNT);
 
-  private @Nullable Topology cachedTopology;
-
-  /** 0 before a group's first lookup. */
-  private char[] ispRowsByGroup = new char[0];
+  /** By group; 0 before its first lookup. */
+  private final TopologyCache<char[]> ispRows =
+      new TopologyCache<>(topology -> new char[topology.getGroupCount()]);
 
   ViewingCounters(ViewingRows rows) {
     this.rows = rows;
@@ -84,12 +83,8 @@ public final class ViewingCounters {
     counts.setOpaque(index, counts.getPlain(index) + count);
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private int findIspRow(Topology topology, int group, boolean isInCohort) {
-    if (topology != cachedTopology) {
-      cachedTopology = topology;
-      ispRowsByGroup = new char[topology.getGroupCount()];
-    }
+    char[] ispRowsByGroup = ispRows.getValue(topology);
     if (ispRowsByGroup[group] == 0) {
       ispRowsByGroup[group] = (char) rows.findIspRow(topology.getIspName(group));
     }

@@ -6,22 +6,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
+import com.sowatch.core.ShardObserver;
 import com.sowatch.tracker.report.ViewingMetrics;
+import java.lang.ref.WeakReference;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TrafficRecorderTest {
   private final TrafficRecorder recorder = new TrafficRecorder(new ViewingMetrics("test"));
+  private final ShardObserver observer = recorder.createObserver(0);
 
   @Test
   void addsUpMapVersionsByIspName() {
     Topology first = createTopology(1, "a", "a", "b");
     Topology second = createTopology(2, "b", "a");
 
-    recorder.recordDelivery(first, 0, 1, false, 10);
-    recorder.recordDelivery(first, 2, 0, true, 200);
-    recorder.recordDelivery(second, 0, 1, false, 3_000);
+    recordDelivery(first, 0, 1, false, 10);
+    recordDelivery(first, 2, 0, true, 200);
+    recordDelivery(second, 0, 1, false, 3_000);
 
     assertThat(recorder.crossIspBytes.sum()).isEqualTo(3_200);
     assertThat(recorder.takeIspRates(2))
@@ -36,15 +39,33 @@ class TrafficRecorderTest {
         createTopology(
             1, IntStream.range(0, ispCount).mapToObj(i -> "isp" + i).toArray(String[]::new));
     for (int group = 0; group < ispCount; group++) {
-      recorder.recordDelivery(topology, group, group, false, 1);
+      recordDelivery(topology, group, group, false, 1);
     }
 
-    recorder.recordDelivery(topology, ispCount - 2, ispCount - 1, false, 10);
+    recordDelivery(topology, ispCount - 2, ispCount - 1, false, 10);
 
     assertThat(recorder.crossIspBytes.sum()).isEqualTo(10);
     assertThat(recorder.takeIspRates(1))
         .hasSize(MAX_ISP_COUNT + 1)
         .containsEntry(OTHER_ISP, Map.of(OTHER_ISP, 12.0));
+  }
+
+  @Test
+  void retainsNoMapVersion() {
+    Topology topology = createTopology(1, "a", "b");
+    var reference = new WeakReference<>(topology);
+    recordDelivery(topology, 0, 1, false, 10);
+
+    topology = null;
+    System.gc();
+
+    assertThat(reference.get()).isNull();
+    assertThat(recorder.takeIspRates(1)).isEqualTo(Map.of("a", Map.of("b", 10.0)));
+  }
+
+  private void recordDelivery(
+      Topology topology, int sourceGroup, int viewerGroup, boolean isServer, long byteCount) {
+    observer.onDelivery(topology, sourceGroup, viewerGroup, true, 1, isServer, byteCount);
   }
 
   private static Topology createTopology(long version, String... ispNames) {
