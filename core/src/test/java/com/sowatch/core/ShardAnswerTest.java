@@ -268,7 +268,7 @@ class ShardAnswerTest {
     fixture.table.forEachRecord(
         ShardTable.Kind.SHARED_ENDPOINT, (_, value) -> ids.add(value.getLong()));
 
-    assertThat(ids).hasSize(2).containsOnlyOnce(peerId);
+    assertThat(ids).hasSize(3).containsOnlyOnce(peerId);
   }
 
   @Test

@@ -26,6 +26,22 @@ class ShardEndpointTest {
   private final ShardFixture fixture = new ShardFixture();
 
   @Test
+  void newLeaderCountsAnInheritedLeaseOnAnEndpointThatBecomesShared() {
+    long serverId = fixture.addServer(4, 10).peerId;
+    ScriptedClient first = fixture.addPeer(0, 1, 0, 50);
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(first.peerId);
+    fixture.sources.remove(first);
+    fixture.electLeader();
+
+    ScriptedClient second = fixture.addPeer(0, 1, 0, 50);
+    second.shareAddress(first);
+    second.port = first.port;
+    fixture.advanceTime(10_000);
+
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(serverId);
+  }
+
+  @Test
   void listsNameOnlyTheViewersAddressFamily() {
     ScriptedClient ipv6Peer = moveToIpv6(fixture.addPeer(0, 1, 0, 50));
     ScriptedClient ipv6Server = moveToIpv6(fixture.addServer(0, 1));

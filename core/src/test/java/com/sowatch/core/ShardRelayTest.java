@@ -1,6 +1,7 @@
 package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
@@ -244,6 +245,117 @@ class ShardRelayTest {
     assertThat(fixture.findSourceId(0, 75)).isEqualTo(relay.peerId);
     ScriptedClient other = addRelay(1, 1);
     assertThat(requestAssignment(addViewer()).relay().relayId()).isEqualTo(other.peerId);
+  }
+
+  @Test
+  void suspensionOutlastsChangesOfLeaderAndThenEnds() {
+    ScriptedClient relay = addRelay(1, 4);
+    for (int i = 0; i < 4; i++) {
+      ScriptedClient viewer = addViewer();
+      requestAssignment(viewer);
+      viewer.reportFailure(relay.peerId, FailureKind.SUSPECTED, 5);
+    }
+
+    for (int i = 0; i < 2; i++) {
+      fixture.electLeader();
+      fixture.advanceTime(50_000);
+      assertThat(requestAssignment(addViewer()).sourceId()).isEqualTo(server.peerId);
+    }
+    fixture.advanceTime(40_000);
+    assertThat(requestAssignment(addViewer()).relay()).isNotNull();
+  }
+
+  @Test
+  void twoViewersThatReportInTurnDoNotSuspendARelay() {
+    ScriptedClient relay = addRelay(1, 4);
+    List<ScriptedClient> viewers = List.of(addViewer(), addViewer());
+    for (int i = 0; i < 4; i++) {
+      ScriptedClient viewer = viewers.get(i % 2);
+      fixture.advanceTime(40_000);
+      viewer.sendHeartbeat();
+      assertThat(requestAssignment(viewer).relay()).isNotNull();
+      viewer.reportFailure(relay.peerId, FailureKind.SUSPECTED, 5);
+    }
+
+    assertThat(requestAssignment(addViewer()).relay()).isNotNull();
+  }
+
+  @Test
+  void relayOnTheEndpointOfItsSourceIsNotUsed() {
+    ScriptedClient relay = addRelay(0, 1);
+    holder.shareAddress(relay);
+    holder.port = relay.port;
+    holder.slotCount = 1;
+    fixture.advanceTime(6_000);
+
+    assertThat(requestAssignment(addViewer()).sourceId()).isEqualTo(server.peerId);
+  }
+
+  @Test
+  void lowerRelaySlotCountStopsTheExcessRenewals() {
+    ScriptedClient relay = addRelay(1, 3);
+    List<ScriptedClient> viewers = Stream.generate(this::addViewer).limit(3).toList();
+    assertThat(viewers).allMatch(viewer -> requestAssignment(viewer).relay() != null);
+
+    relay.relaySlotCount = 1;
+    relay.sendHeartbeat();
+
+    assertThat(viewers.stream().map(viewer -> viewer.requestList(Purpose.REFRESH, 5)))
+        .filteredOn(reply -> reply.list().assignments().getFirst().relay() != null)
+        .hasSize(1);
+  }
+
+  @Test
+  void delayedOfferDoesNotShiftTheRelaysWindow() {
+    addRelay(1, 1);
+    holder.clockOffsetMs -= 1_800;
+    holder.sendHeartbeat();
+    ScriptedClient viewer = addViewer();
+    viewer.cadence = CADENCE;
+
+    Assignment assignment = requestAssignment(viewer);
+
+    assertThat(assignment.relay().ticket().window().firstCell())
+        .isCloseTo(assignment.ticket().window().firstCell(), within(1));
+  }
+
+  @Test
+  void leaseIsReplacedOnceItsTwoClocksHaveDiverged() {
+    ScriptedClient relay = addRelay(1, 2);
+    ScriptedClient viewer = addViewer();
+    viewer.cadence = CADENCE;
+    requestAssignment(viewer);
+    relay.clockOffsetMs += 2_000;
+    fixture.advanceTime(4_000);
+
+    Assignment assignment = viewer.requestList(Purpose.REFRESH, 5).list().assignments().getFirst();
+
+    LeaseWindow window = assignment.ticket().window();
+    assertThat(assignment.relay().ticket().window())
+        .isEqualTo(new LeaseWindow((window.firstCell() + 16) % 64, window.cellCount()));
+  }
+
+  @Test
+  void oneViewerWithManyAddressesExcludesAPeerForNobodyElse() {
+    ScriptedClient accuser = addViewer();
+    accuser.setReachability(Reachability.OPEN);
+    accuser.sendHeartbeat();
+    assertThat(requestAssignment(accuser).sourceId()).isEqualTo(holder.peerId);
+    for (int group = 10; group < 210; group++) {
+      accuser.moveTo(Role.VIEWER, group);
+      accuser.setOriginPort(40_000);
+      accuser.sendHeartbeat();
+      accuser.sendHeartbeat();
+      fixture.advanceTime(4_100);
+      accuser.reportFailure(holder.peerId, FailureKind.NO_PATH, 5);
+      ScriptedClient viewer = addViewer();
+      viewer.setReachability(Reachability.OPEN);
+      viewer.sendHeartbeat();
+
+      assertThat(requestAssignment(viewer).sourceId()).isEqualTo(holder.peerId);
+      viewer.leases = List.of();
+      viewer.sendHeartbeat();
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import com.sowatch.core.lease.Availability;
 import com.sowatch.core.lease.Claims;
 import com.sowatch.core.lease.LeaseRole;
 import com.sowatch.core.lease.Leases;
+import com.sowatch.core.lease.RelayWindows;
 import com.sowatch.core.lease.SlotAccounts;
 import com.sowatch.core.member.Holdings;
 import com.sowatch.core.member.Members;
@@ -54,6 +55,7 @@ public final class Assigner {
   private final Leases leases;
   private final Claims claims;
   private final Availability availability;
+  private final RelayWindows relayWindows;
   private final Ranker ranker;
   private final SourceSearch search;
   private final WindowPlanner windows;
@@ -83,6 +85,7 @@ public final class Assigner {
     leases = tables.leases;
     claims = tables.claims;
     availability = tables.availability;
+    relayWindows = tables.relayWindows;
     this.ranker = ranker;
     this.search = search;
     windows = ranker.getWindowPlanner();
@@ -388,8 +391,17 @@ public final class Assigner {
     int relayLease = leases.findRelayLease(lease);
     return ranker.isRenewable(lease)
         && leases.isRenewable(lease)
-        && (relayLease == NONE || leases.isRenewable(relayLease))
+        && (relayLease == NONE || isRelayLeaseUsable(lease, relayLease))
         && windows.countPieces(lease) > 0;
+  }
+
+  private boolean isRelayLeaseUsable(int lease, int relayLease) {
+    return leases.isRenewable(relayLease)
+        && relayWindows.isAligned(
+            leases.getWindow(lease),
+            leases.getSource(lease),
+            leases.getWindow(relayLease),
+            leases.getSource(relayLease));
   }
 
   /** A viewer with a buffer waits for a source that is just ahead, as in a flash crowd. */

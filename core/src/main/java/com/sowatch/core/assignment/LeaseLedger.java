@@ -6,6 +6,7 @@ import com.sowatch.core.flat.ExpiryWheel;
 import com.sowatch.core.hint.HintQueue;
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.Claims;
+import com.sowatch.core.lease.EndpointLedger;
 import com.sowatch.core.lease.Leases;
 import com.sowatch.core.lease.RelayWindows;
 import com.sowatch.core.lease.SlotAccounts;
@@ -43,6 +44,7 @@ public final class LeaseLedger {
   private final Members members;
   private final Sessions sessions;
   private final SlotAccounts slots;
+  private final EndpointLedger endpoints;
   private final Leases leases;
   private final Claims claims;
   private final LeaseHistories histories;
@@ -62,6 +64,7 @@ public final class LeaseLedger {
     members = tables.members;
     sessions = tables.sessions;
     slots = tables.slots;
+    endpoints = tables.endpoints;
     leases = tables.leases;
     claims = tables.claims;
     histories = tables.histories;
@@ -184,6 +187,9 @@ public final class LeaseLedger {
                   slots.getBudget(source),
                   window));
     }
+    if (!slots.isLeased(source)) {
+      endpoints.logSource(source);
+    }
     int lease = leases.addLease(id, source, viewer, window);
     logLease(lease);
     renewLease(lease, nowMs);
@@ -233,7 +239,8 @@ public final class LeaseLedger {
     if (relayLease != NONE) {
       int relay = leases.getSource(relayLease);
       LeaseWindow relayWindow = relayWindows.toRelayWindow(window, source, relay);
-      if (!canWiden(relayLease, relayWindow, relayWindows.findFreeCells(relay, relay))) {
+      if (slots.haveSameEndpoint(source, relay)
+          || !canWiden(relayLease, relayWindow, relayWindows.findFreeCells(relay, relay))) {
         return;
       }
       leases.setWindow(relayLease, relayWindow, nowMs);

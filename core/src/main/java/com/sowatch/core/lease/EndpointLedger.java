@@ -2,6 +2,7 @@ package com.sowatch.core.lease;
 
 import static com.sowatch.core.flat.Rows.NONE;
 
+import com.sowatch.core.flat.FlagColumn;
 import com.sowatch.core.flat.HashIndex;
 import com.sowatch.core.flat.LongColumn;
 import com.sowatch.core.flat.Rows;
@@ -17,11 +18,12 @@ import org.agrona.collections.Long2ObjectHashMap;
  * Counts the leases of sources that name the same endpoint against each one's budget. None of them
  * owns the endpoint, since any peer behind a NAT can name any port of its address.
  *
- * <p>Only shared endpoints are logged. A new leader needs them to charge the leases that it
- * inherits before it has heard from their sources.
+ * <p>An endpoint is logged with its source's first lease. A new leader needs it to charge the
+ * leases that it inherits before it has heard from their sources.
  */
 public final class EndpointLedger {
   private static final LongColumn ENDPOINT_KEY = MemberLayout.ENDPOINT_LEDGER.addLong();
+  private static final FlagColumn IS_LOGGED = MemberLayout.ENDPOINT_LEDGER.addFlag();
 
   private final Rows rows;
   private final Members members;
@@ -39,8 +41,8 @@ public final class EndpointLedger {
 
   /** Restores a source's {@link ShardTable.Kind#SHARED_ENDPOINT} record. */
   public void loadSource(int source, long endpointKey) {
-    rows.set(source, ENDPOINT_KEY, endpointKey);
-    slots.joinEndpoint(source, sharedByKey.computeIfAbsent(endpointKey, _ -> new SharedEndpoint()));
+    rows.set(source, IS_LOGGED, true);
+    addSource(source, endpointKey);
   }
 
   /** Call after each offer that changes the source's supply. */
@@ -48,8 +50,10 @@ public final class EndpointLedger {
     long key = computeKey(members.getEndpoint(source, port), members.isServer(source));
     if (key != getKey(source)) {
       removeSource(source);
-      rows.set(source, ENDPOINT_KEY, key);
       addSource(source, key);
+      if (slots.isLeased(source)) {
+        logSource(source);
+      }
     }
     SharedEndpoint shared = slots.findSharedEndpoint(source);
     if (shared != null) {
@@ -57,20 +61,34 @@ public final class EndpointLedger {
     }
   }
 
+  /** Logs the source's endpoint unless it is logged. Call before the source gets a lease. */
+  public void logSource(int source) {
+    if (!rows.get(source, IS_LOGGED)) {
+      rows.set(source, IS_LOGGED, true);
+      writer
+          .putRecord(ShardTable.Kind.SHARED_ENDPOINT, members.getPeerId(source), Long.BYTES)
+          .putLong(getKey(source));
+    }
+  }
+
   public void removeSource(int source) {
     SharedEndpoint shared = slots.findSharedEndpoint(source);
     if (shared == null) {
       soleSourcesByKey.removeKey(getKey(source));
-      return;
+    } else {
+      slots.leaveEndpoint(source);
+      if (shared.isEmpty()) {
+        sharedByKey.remove(getKey(source));
+      }
     }
-    slots.leaveEndpoint(source);
-    if (shared.isEmpty()) {
-      sharedByKey.remove(getKey(source));
+    if (rows.get(source, IS_LOGGED)) {
+      rows.set(source, IS_LOGGED, false);
+      writer.deleteRecord(ShardTable.Kind.SHARED_ENDPOINT, members.getPeerId(source));
     }
-    writer.deleteRecord(ShardTable.Kind.SHARED_ENDPOINT, members.getPeerId(source));
   }
 
   private void addSource(int source, long key) {
+    rows.set(source, ENDPOINT_KEY, key);
     SharedEndpoint shared = sharedByKey.get(key);
     if (shared == null) {
       int first = (int) soleSourcesByKey.putLocation(key, source);
@@ -80,16 +98,9 @@ public final class EndpointLedger {
       soleSourcesByKey.removeKey(key);
       shared = new SharedEndpoint();
       sharedByKey.put(key, shared);
-      logAndShare(first, shared);
+      slots.joinEndpoint(first, shared);
     }
-    logAndShare(source, shared);
-  }
-
-  private void logAndShare(int source, SharedEndpoint shared) {
     slots.joinEndpoint(source, shared);
-    writer
-        .putRecord(ShardTable.Kind.SHARED_ENDPOINT, members.getPeerId(source), Long.BYTES)
-        .putLong(getKey(source));
   }
 
   private long getKey(int source) {

@@ -11,6 +11,7 @@ import com.sowatch.core.flat.TimeColumn;
 import com.sowatch.core.member.MemberLayout;
 import com.sowatch.core.member.Members;
 import com.sowatch.core.member.Sessions;
+import com.sowatch.core.reachability.Relays;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Assignment;
@@ -83,6 +84,7 @@ public final class Leases {
   private final Members members;
   private final Sessions sessions;
   private final SlotAccounts slots;
+  private final Relays relays;
   private final RecordWriter writer;
 
   public Leases(
@@ -90,6 +92,7 @@ public final class Leases {
       Members members,
       Sessions sessions,
       SlotAccounts slots,
+      Relays relays,
       RecordWriter writer,
       long nowMs) {
     rows = new Rows(LAYOUT, nowMs);
@@ -97,6 +100,7 @@ public final class Leases {
     this.members = members;
     this.sessions = sessions;
     this.slots = slots;
+    this.relays = relays;
     this.writer = writer;
   }
 
@@ -245,13 +249,25 @@ public final class Leases {
       return false;
     }
     rows.set(lease, IS_RETIRED, isRetired);
-    slots.retireCells(getSource(lease), getChargedWindow(lease).getCells(), isRetired);
+    long cells = getChargedWindow(lease).getCells();
+    slots.retireCells(getSource(lease), cells, isRetired);
+    if (isOnRelay(lease)) {
+      slots.retireRelayedCells(getSource(lease), cells, isRetired);
+    }
     return true;
   }
 
-  /** Returns whether renewing would keep the source within its lease limit. */
+  /** Returns whether renewing would keep the source within its lease limit and relay slots. */
   public boolean isRenewable(int lease) {
     int source = getSource(lease);
+    if (isOnRelay(lease)
+        && !slots.isRelayRenewable(
+            source,
+            getChargedWindow(lease).getCells(),
+            isRetired(lease),
+            relays.getSlotCount(source))) {
+      return false;
+    }
     return slots.isPlainlyWithinLimit(source)
         || slots.isRenewable(source, getChargedWindow(lease).getCells(), isRetired(lease));
   }

@@ -12,6 +12,9 @@ import com.sowatch.protocol.LeaseWindow;
  * relay's window is up to a cell later, which the request's way to the source takes anyway.
  */
 public final class RelayWindows {
+  /** Rounding and the noise of both clocks' estimates shift a window by up to this much. */
+  private static final int MAX_UNCOVERED_CELL_COUNT = 2;
+
   private final Supplies supplies;
   private final Relays relays;
   private final SlotAccounts slots;
@@ -22,8 +25,14 @@ public final class RelayWindows {
     this.slots = slots;
   }
 
-  /** Returns the cells of {@code source} in which {@code relay} can forward one more transfer. */
+  /**
+   * Returns the cells of {@code source} in which {@code relay} can forward one more transfer. It
+   * has none for another source on its own endpoint, where both leases would take the same slots.
+   */
   public long findFreeCells(int source, int relay) {
+    if (source != relay && slots.haveSameEndpoint(source, relay)) {
+      return 0;
+    }
     long fullCells = slots.getRelayedTime(relay).findCellsAbove(relays.getSlotCount(relay) - 1);
     return Long.rotateRight(slots.findFreeCells(relay) & ~fullCells, computeShift(source, relay));
   }
@@ -33,8 +42,16 @@ public final class RelayWindows {
     return Windows.getWindow(firstCell, window.cellCount());
   }
 
+  /** Returns false if both clocks are known, and the relay's window misses part of the source's. */
+  public boolean isAligned(LeaseWindow window, int source, LeaseWindow relayWindow, int relay) {
+    long uncoveredCells = toRelayWindow(window, source, relay).getCells() & ~relayWindow.getCells();
+    return Long.bitCount(uncoveredCells) <= MAX_UNCOVERED_CELL_COUNT
+        || !supplies.isClockConfirmed(source)
+        || !supplies.isClockConfirmed(relay);
+  }
+
   private int computeShift(int source, int relay) {
-    long differenceMs = supplies.toSourceMs(relay, 0) - supplies.toSourceMs(source, 0);
+    long differenceMs = supplies.getLikelyOffsetMs(relay) - supplies.getLikelyOffsetMs(source);
     return Math.floorMod(Math.ceilDiv(differenceMs, CELL_MS), CELLS_PER_FRAME);
   }
 }

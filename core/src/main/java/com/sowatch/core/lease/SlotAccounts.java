@@ -38,6 +38,7 @@ public final class SlotAccounts {
   private static final IntColumn MIN_WINDOW_CELL_COUNT = SEGMENT.addInt(6, 1);
   private static final FlagColumn IS_SHARED = SEGMENT.addFlag();
   private static final FlagColumn IS_RELAYING = SEGMENT.addFlag();
+  private static final FlagColumn HAS_RETIRED_RELAY_LEASE = SEGMENT.addFlag();
 
   private final Rows rows;
   private final SparseColumn<SharedEndpoint> sharedEndpoints;
@@ -45,10 +46,14 @@ public final class SlotAccounts {
   /** The part of the leased time in which a peer forwards, and so uses its downlink too. */
   private final SparseColumn<SlotTime> relayedTimes;
 
+  /** The part of that which is not being renewed. */
+  private final SparseColumn<SlotTime> retiredRelayedTimes;
+
   public SlotAccounts(Rows rows) {
     this.rows = rows;
     sharedEndpoints = new SparseColumn<>(rows, IS_SHARED);
     relayedTimes = new SparseColumn<>(rows, IS_RELAYING);
+    retiredRelayedTimes = new SparseColumn<>(rows, HAS_RETIRED_RELAY_LEASE);
   }
 
   public void recordOffer(int source, Offer offer) {
@@ -114,6 +119,12 @@ public final class SlotAccounts {
         : rows.get(source, FREE_CELLS);
   }
 
+  /** Returns whether two sources name one endpoint, and so have one set of slots. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean haveSameEndpoint(int source, int other) {
+    return rows.get(source, IS_SHARED) && getShared(source) == sharedEndpoints.get(other);
+  }
+
   /** Returns whether this source or any other that names the same endpoint has a lease. */
   public boolean isEndpointLeased(int source) {
     return rows.get(source, IS_SHARED)
@@ -175,13 +186,25 @@ public final class SlotAccounts {
 
   /** The same for the part that is relayed. */
   void chargeRelayedCells(int relay, long cells, boolean isAdded) {
-    SlotTime time =
-        isAdded ? getRelayedTime(relay).plusCells(cells) : getRelayedTime(relay).minusCells(cells);
-    relayedTimes.set(relay, time.getMaxCount() == 0 ? null : time);
+    changeTime(relayedTimes, relay, cells, isAdded);
+  }
+
+  void retireRelayedCells(int relay, long cells, boolean isAdded) {
+    changeTime(retiredRelayedTimes, relay, cells, isAdded);
+  }
+
+  /** Like {@link #isRenewable}, for a relay that forwards {@code slotCount} transfers at once. */
+  boolean isRelayRenewable(int relay, long cells, boolean isRetired, int slotCount) {
+    return isWithinLimit(
+        cells,
+        isRetired,
+        getRelayedTime(relay),
+        getTime(retiredRelayedTimes, relay),
+        SlotTime.of(slotCount));
   }
 
   SlotTime getRelayedTime(int relay) {
-    return Objects.requireNonNullElse(relayedTimes.get(relay), SlotTime.NONE);
+    return getTime(relayedTimes, relay);
   }
 
   /** The same for the retired time. */
@@ -208,6 +231,17 @@ public final class SlotAccounts {
   void leaveEndpoint(int source) {
     getShared(source).removeSource(source, getLeasedTime(source), getRetiredTime(source));
     sharedEndpoints.set(source, null);
+  }
+
+  private static SlotTime getTime(SparseColumn<SlotTime> times, int relay) {
+    return Objects.requireNonNullElse(times.get(relay), SlotTime.NONE);
+  }
+
+  private static void changeTime(
+      SparseColumn<SlotTime> times, int relay, long cells, boolean isAdded) {
+    SlotTime time =
+        isAdded ? getTime(times, relay).plusCells(cells) : getTime(times, relay).minusCells(cells);
+    times.set(relay, time.getMaxCount() == 0 ? null : time);
   }
 
   private static boolean isWithinLimit(

@@ -36,7 +36,7 @@ public final class MemberLayout {
   public static final RowLayout.Segment UPGRADE_CANDIDATES = ROW.addSegment(1);
   public static final RowLayout.Segment LARGE_RECORD_LIMITER = ROW.addSegment(1);
   public static final RowLayout.Segment LEASES = ROW.addSegment(1);
-  public static final RowLayout.Segment ENDPOINT_LEDGER = ROW.addSegment(2);
+  public static final RowLayout.Segment ENDPOINT_LEDGER = ROW.addSegment(3);
   public static final RowLayout.Segment FAILURE_RECORDS = ROW.addSegment(1);
   public static final RowLayout.Segment LEASE_HISTORIES = ROW.addSegment(2);
   public static final RowLayout.Segment NOTICE_ISSUER = ROW.addSegment(3);

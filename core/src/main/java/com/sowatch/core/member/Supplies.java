@@ -19,6 +19,9 @@ public final class Supplies {
   /** A sample that is lower by more than this is of another clock, or shows drift. */
   private static final int MAX_OFFER_DELAY_MS = 400;
 
+  /** A retransmission that a replica then holds is at most this late. */
+  private static final int MAX_SUSPECTED_DELAY_MS = 4_095;
+
   private static final int OFFSET_DECAY_MS = 10;
 
   private static final RowLayout.Segment SEGMENT = MemberLayout.SUPPLIES;
@@ -32,6 +35,8 @@ public final class Supplies {
   private static final IntColumn PORT = SEGMENT.addInt(16);
   private static final IntColumn RECENT_DEMAND = SEGMENT.addInt(16);
   private static final IntColumn LOAD_PERCENT = SEGMENT.addInt(7);
+  private static final IntColumn SUSPECTED_DELAY_MS = SEGMENT.addInt(12);
+  private static final FlagColumn IS_CLOCK_CONFIRMED = SEGMENT.addFlag();
   private static final FlagColumn IS_NEEDED_IN_ISP = SEGMENT.addFlag();
   private static final FlagColumn HAS_ALTERNATE_ENDPOINT = SEGMENT.addFlag();
 
@@ -56,6 +61,15 @@ public final class Supplies {
     long excessMs = rows.get(source, CLOCK_OFFSET_MS) - OFFSET_DECAY_MS - sampleMs;
     boolean isDelayed = excessMs > 0 && excessMs <= MAX_OFFER_DELAY_MS;
     rows.set(source, CLOCK_OFFSET_MS, sampleMs + (isDelayed ? excessMs : 0));
+    boolean isSuspect =
+        excessMs > MAX_OFFER_DELAY_MS
+            && excessMs <= MAX_SUSPECTED_DELAY_MS
+            && isClockConfirmed(source);
+    rows.set(source, SUSPECTED_DELAY_MS, isSuspect ? (int) excessMs : 0);
+    rows.set(
+        source,
+        IS_CLOCK_CONFIRMED,
+        excessMs >= -MAX_OFFER_DELAY_MS && excessMs <= MAX_OFFER_DELAY_MS);
     alternateEndpoints.set(source, offer.alternateEndpoint());
   }
 
@@ -134,6 +148,19 @@ public final class Supplies {
   /** Returns the time on the source's clock, too low by the delay of a recent exchange. */
   public long toSourceMs(int source, long leaderMs) {
     return leaderMs + rows.get(source, CLOCK_OFFSET_MS);
+  }
+
+  /**
+   * Returns how far the source's clock is ahead, if a single low sample was of a delayed offer. It
+   * may be too high, so no expiry may depend on it.
+   */
+  public long getLikelyOffsetMs(int source) {
+    return rows.get(source, CLOCK_OFFSET_MS) + rows.get(source, SUSPECTED_DELAY_MS);
+  }
+
+  /** Returns whether the source's last two offers agree about its clock. */
+  public boolean isClockConfirmed(int source) {
+    return rows.get(source, IS_CLOCK_CONFIRMED);
   }
 
   public void addRecentDemand(int source, int weight) {

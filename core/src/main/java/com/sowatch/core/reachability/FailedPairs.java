@@ -8,8 +8,10 @@ import com.sowatch.core.flat.SparseColumn;
 import com.sowatch.core.flat.TimeColumn;
 import com.sowatch.core.member.MemberLayout;
 import com.sowatch.protocol.Timing;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import com.sowatch.protocol.ViewerIds;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The public addresses from which no path to a source opened. A failure is a property of two
@@ -23,6 +25,9 @@ public final class FailedPairs {
    * One more unexpired failure excludes the source for all addresses, so that none is forgotten.
    */
   private static final int MAX_PAIR_COUNT = 128;
+
+  /** A further report replaces the subject's oldest, since a viewer can have many addresses. */
+  private static final int MAX_PAIR_COUNT_PER_SUBJECT = 4;
 
   /** The key of an address is odd, and 0 is that of none. */
   private static final long ANY_ADDRESS_KEY = 2;
@@ -42,30 +47,39 @@ public final class FailedPairs {
   private static final IntColumn VIEWER_FAILURE_COUNT = SEGMENT.addInt(2);
   private static final TimeColumn OPEN_SOURCES_ONLY_UNTIL_MS = SEGMENT.addTime();
 
+  /** {@code reporterId} is null if it is unknown, as for an inherited pair. */
+  public record Pair(long addressKey, long expiryMs, @Nullable Long reporterId) {
+    boolean hasSameReporter(Pair other) {
+      return reporterId != null
+          && other.reporterId != null
+          && ViewerIds.haveSameSubject(reporterId, other.reporterId);
+    }
+  }
+
   /** The failures of one source, oldest first. */
   private static final class Pairs {
     /** The source's {@link Paths#computeOriginKey} at the failures. */
     final long originKey;
 
-    long[] addressKeys = {};
-    long[] expiriesMs = {};
+    final List<Pair> entries = new ArrayList<>(1);
     int consecutiveCount;
 
     Pairs(long originKey) {
       this.originKey = originKey;
     }
 
-    void addPair(long addressKey, int durationMs, long nowMs) {
-      int start = 0;
-      while (start < expiriesMs.length && expiriesMs[start] <= nowMs) {
-        start++;
+    void addPair(Pair pair, long nowMs) {
+      entries.removeIf(each -> each.expiryMs <= nowMs);
+      List<Pair> own = entries.stream().filter(pair::hasSameReporter).toList();
+      if (own.size() >= MAX_PAIR_COUNT_PER_SUBJECT) {
+        entries.remove(own.getFirst());
       }
-      boolean isFull = expiriesMs.length - start >= MAX_PAIR_COUNT;
-      start = isFull ? expiriesMs.length : start;
-      addressKeys = Arrays.copyOfRange(addressKeys, start, addressKeys.length + 1);
-      expiriesMs = Arrays.copyOfRange(expiriesMs, start, expiriesMs.length + 1);
-      addressKeys[addressKeys.length - 1] = isFull ? ANY_ADDRESS_KEY : addressKey;
-      expiriesMs[expiriesMs.length - 1] = nowMs + durationMs;
+      if (entries.size() >= MAX_PAIR_COUNT) {
+        entries.clear();
+        entries.add(new Pair(ANY_ADDRESS_KEY, pair.expiryMs, null));
+      } else {
+        entries.add(pair);
+      }
     }
   }
 
@@ -86,35 +100,33 @@ public final class FailedPairs {
     }
   }
 
-  /** Returns the source's unexpired pairs in an even number of bytes, which is 0 without any. */
-  public ByteBuffer encodePairs(int source, long nowMs) {
+  /** Returns the source's unexpired pairs, oldest first. */
+  public List<Pair> listPairs(int source, long nowMs) {
     Pairs pairs = pairsBySource.get(source);
-    int count = pairs == null ? 0 : pairs.addressKeys.length;
-    ByteBuffer value = ByteBuffer.allocate(Long.BYTES + count * (Long.BYTES + Integer.BYTES));
-    value.putLong(pairs == null ? 0 : pairs.originKey);
-    for (int i = 0; pairs != null && i < count; i++) {
-      if (nowMs < pairs.expiriesMs[i]) {
-        value.putLong(pairs.addressKeys[i]).putInt((int) (pairs.expiriesMs[i] - nowMs));
-      }
-    }
-    return value.position() == Long.BYTES ? value.limit(0) : value.flip();
+    return pairs == null
+        ? List.of()
+        : pairs.entries.stream().filter(pair -> nowMs < pair.expiryMs).toList();
   }
 
-  /** Reverses {@link #encodePairs}. */
-  public void decodePairs(int source, ByteBuffer value, long nowMs) {
-    if (value.hasRemaining()) {
-      var pairs = new Pairs(value.getLong());
-      while (value.hasRemaining()) {
-        pairs.addPair(value.getLong(), value.getInt(), nowMs);
-      }
-      pairsBySource.set(source, pairs);
-    }
+  /** Returns the source's {@link Paths#computeOriginKey} at its failures; 0 without any. */
+  public long getOriginKey(int source) {
+    Pairs pairs = pairsBySource.get(source);
+    return pairs == null ? 0 : pairs.originKey;
+  }
+
+  /** Restores a logged pair. Call in the order of {@link #listPairs}. */
+  public void loadPair(int source, long originKey, long addressKey, long expiryMs) {
+    pairsBySource
+        .getOrAdd(source, () -> new Pairs(originKey))
+        .entries
+        .add(new Pair(addressKey, expiryMs, null));
   }
 
   /** Records that no path opened, and returns whether that counts against {@code source}. */
-  boolean recordFailure(int viewer, long addressKey, int source, long originKey, long nowMs) {
+  boolean recordFailure(
+      int viewer, long viewerId, long addressKey, int source, long originKey, long nowMs) {
     Pairs pairs = pairsBySource.getOrAdd(source, () -> new Pairs(originKey));
-    pairs.addPair(addressKey, DURATION_MS, nowMs);
+    pairs.addPair(new Pair(addressKey, nowMs + DURATION_MS, viewerId), nowMs);
     int failureCount = rows.get(viewer, VIEWER_FAILURE_COUNT);
     if (failureCount == MAX_VIEWER_FAILURE_COUNT) {
       // Its class may be wrong, as with a mapping that depends on the address only.
@@ -127,9 +139,10 @@ public final class FailedPairs {
 
   boolean hasFailed(long addressKey, int source, long nowMs) {
     Pairs pairs = pairsBySource.get(source);
-    for (int i = 0; pairs != null && i < pairs.addressKeys.length; i++) {
-      long key = pairs.addressKeys[i];
-      if ((key == addressKey || key == ANY_ADDRESS_KEY) && nowMs < pairs.expiriesMs[i]) {
+    for (int i = 0; pairs != null && i < pairs.entries.size(); i++) {
+      Pair pair = pairs.entries.get(i);
+      if ((pair.addressKey == addressKey || pair.addressKey == ANY_ADDRESS_KEY)
+          && nowMs < pair.expiryMs) {
         return true;
       }
     }

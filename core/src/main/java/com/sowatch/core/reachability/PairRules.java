@@ -86,7 +86,12 @@ public final class PairRules {
     return !failedPairs.hasFailed(addressKey, source, nowMs)
         && paths.findPathResetMs(viewer, source) < nowMs - FailedPairs.MAX_ATTEMPT_MS
         && failedPairs.recordFailure(
-            viewer, addressKey, source, paths.computeOriginKey(source), nowMs);
+            viewer,
+            members.getPeerId(viewer),
+            addressKey,
+            source,
+            paths.computeOriginKey(source),
+            nowMs);
   }
 
   /** Returns what a source's class adds to its score: the loss to the viewers that need it more. */

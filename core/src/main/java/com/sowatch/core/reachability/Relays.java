@@ -11,8 +11,9 @@ import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.ViewerIds;
+import org.agrona.collections.LongArrayList;
 
-/** Each member's part in relayed paths. Nothing here is logged: each exchange restates it. */
+/** Each member's part in relayed paths. Of that, only a suspension is logged. */
 public final class Relays {
   /** A circuit also fails by its source or by a pair, so only a run of failures means the relay. */
   private static final int MAX_FAILURE_COUNT = 4;
@@ -24,10 +25,9 @@ public final class Relays {
   private static final FlagColumn HAS_FAILURES = MemberLayout.RELAYS.addFlag();
 
   private static final class Failures {
-    /** The circuits of different viewers that have failed since the last delivery. */
-    int count;
+    /** The latest viewers, of different subjects, whose circuits have failed since a delivery. */
+    final LongArrayList viewerIds = new LongArrayList();
 
-    long lastViewerId;
     long suspendedUntilMs = NEVER;
   }
 
@@ -68,19 +68,31 @@ public final class Relays {
     return failures != null && nowMs < failures.suspendedUntilMs;
   }
 
+  /** Returns 0 unless the relay is suspended. */
+  public int getRemainingSuspensionMs(int relay, long nowMs) {
+    Failures failures = failuresByRelay.get(relay);
+    return failures == null ? 0 : (int) (Math.max(failures.suspendedUntilMs, nowMs) - nowMs);
+  }
+
+  public void suspendRelay(int relay, int durationMs, long nowMs) {
+    failuresByRelay.getOrAdd(relay, Failures::new).suspendedUntilMs = nowMs + durationMs;
+  }
+
   public void recordFailure(int relay, long viewerId, long nowMs) {
     Failures failures = failuresByRelay.getOrAdd(relay, Failures::new);
-    if (!ViewerIds.haveSameSubject(viewerId, failures.lastViewerId)
-        && ++failures.count >= MAX_FAILURE_COUNT) {
-      failures.suspendedUntilMs = nowMs + SUSPENSION_MS;
+    if (failures.viewerIds.longStream().noneMatch(id -> ViewerIds.haveSameSubject(id, viewerId))) {
+      failures.viewerIds.addLong(viewerId);
+      if (failures.viewerIds.size() == MAX_FAILURE_COUNT) {
+        failures.viewerIds.removeAt(0);
+        suspendRelay(relay, SUSPENSION_MS, nowMs);
+      }
     }
-    failures.lastViewerId = viewerId;
   }
 
   public void recordDelivery(int relay) {
     Failures failures = failuresByRelay.get(relay);
     if (failures != null) {
-      failures.count = 0;
+      failures.viewerIds.clear();
     }
   }
 }

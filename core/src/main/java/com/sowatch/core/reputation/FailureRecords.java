@@ -7,21 +7,29 @@ import com.sowatch.core.flat.TimeColumn;
 import com.sowatch.core.member.MemberLayout;
 import com.sowatch.core.member.Members;
 import com.sowatch.core.reachability.FailedPairs;
+import com.sowatch.core.reachability.Relays;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Hashing;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 
 /**
- * Logs each peer's {@link Reputation} and {@link FailedPairs}, with the times that they have left.
- * The record is stored like a {@link LeaseHistories lease history}, from which its odd length tells
- * it apart.
+ * Logs each peer's {@link Reputation}, {@link FailedPairs} and suspension as a relay, with the
+ * times that they have left. The record is stored like a {@link LeaseHistories lease history}, from
+ * which its odd length tells it apart.
  */
 public final class FailureRecords {
   /** A new leader adds about this much to the times of a peer that is not silent. */
   private static final int REFRESH_INTERVAL_MS = 8_000;
 
+  /**
+   * A suspension is stored as a pair with this key, which earlier releases match with no address.
+   */
+  private static final long SUSPENSION_KEY = 4;
+
+  private static final int PAIR_BYTES = Long.BYTES + Integer.BYTES;
   private static final Reputation NO_REPUTATION = new Reputation();
 
   /** When the peer's record is next rewritten; never if it has none. */
@@ -31,6 +39,7 @@ public final class FailureRecords {
   private final Members members;
   private final Reputations reputations;
   private final FailedPairs failedPairs;
+  private final Relays relays;
   private final RecordWriter writer;
 
   public FailureRecords(
@@ -38,11 +47,13 @@ public final class FailureRecords {
       Members members,
       Reputations reputations,
       FailedPairs failedPairs,
+      Relays relays,
       RecordWriter writer) {
     this.rows = rows;
     this.members = members;
     this.reputations = reputations;
     this.failedPairs = failedPairs;
+    this.relays = relays;
     this.writer = writer;
   }
 
@@ -59,7 +70,16 @@ public final class FailureRecords {
     value.getLong();
     rows.set(peer, REFRESH_MS, nowMs);
     reputations.setReputation(peer, Reputation.decode(value, nowMs));
-    failedPairs.decodePairs(peer, value, nowMs);
+    long originKey = value.hasRemaining() ? value.getLong() : 0;
+    while (value.hasRemaining()) {
+      long key = value.getLong();
+      int durationMs = value.getInt();
+      if (key == SUSPENSION_KEY) {
+        relays.suspendRelay(peer, durationMs, nowMs);
+      } else {
+        failedPairs.loadPair(peer, originKey, key, nowMs + durationMs);
+      }
+    }
   }
 
   /** Call for each exchange, or a later leader would restart the member's backoff. */
@@ -77,7 +97,7 @@ public final class FailureRecords {
     }
     Reputation reputation =
         Objects.requireNonNullElse(reputations.findReputation(source), NO_REPUTATION);
-    ByteBuffer pairs = failedPairs.encodePairs(source, nowMs);
+    ByteBuffer pairs = encodePairs(source, nowMs);
     if (!reputation.hasReporter() && !pairs.hasRemaining()) {
       deleteRecord(source);
       return;
@@ -95,6 +115,21 @@ public final class FailureRecords {
       rows.set(peer, REFRESH_MS, NEVER);
       writer.deleteRecord(ShardTable.Kind.SHARED_ENDPOINT, computeKey(peer));
     }
+  }
+
+  /** Returns an even number of bytes, which is 0 without a pair or a suspension. */
+  private ByteBuffer encodePairs(int peer, long nowMs) {
+    List<FailedPairs.Pair> pairs = failedPairs.listPairs(peer, nowMs);
+    ByteBuffer value = ByteBuffer.allocate(Long.BYTES + (1 + pairs.size()) * PAIR_BYTES);
+    value.putLong(failedPairs.getOriginKey(peer));
+    for (FailedPairs.Pair pair : pairs) {
+      value.putLong(pair.addressKey()).putInt((int) (pair.expiryMs() - nowMs));
+    }
+    int suspensionMs = relays.getRemainingSuspensionMs(peer, nowMs);
+    if (suspensionMs > 0) {
+      value.putLong(SUSPENSION_KEY).putInt(suspensionMs);
+    }
+    return value.position() == Long.BYTES ? value.limit(0) : value.flip();
   }
 
   private long computeKey(int peer) {

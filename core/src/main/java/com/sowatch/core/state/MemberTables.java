@@ -68,11 +68,11 @@ public final class MemberTables {
     relays = new Relays(rows);
     pairRules = new PairRules(members, supplies, paths, relays, failedPairs);
     reputations = new Reputations(rows, members, paths);
-    failureRecords = new FailureRecords(rows, members, reputations, failedPairs, writer);
+    failureRecords = new FailureRecords(rows, members, reputations, failedPairs, relays, writer);
     histories = new LeaseHistories(rows, members, writer);
     slots = new SlotAccounts(rows);
     endpoints = new EndpointLedger(rows, members, slots, writer);
-    leases = new Leases(rows, members, sessions, slots, writer, nowMs);
+    leases = new Leases(rows, members, sessions, slots, relays, writer, nowMs);
     claims = new Claims(rows, leases, slots);
     availability = new Availability(members, holdings, supplies, reputations, slots);
     relayWindows = new RelayWindows(supplies, relays, slots);
