@@ -22,15 +22,34 @@ function showStatistics(statistics) {
     .join("");
 }
 
+function describePlayerError({ details, response, error }) {
+  return details === Hls.ErrorDetails.MANIFEST_PARSING_ERROR
+    ? "The player cannot read the title's playlist. This page plays only HLS."
+    : `The player cannot load the title: ${response?.text || error.message}`;
+}
+
+/** A player's error stays in view until it loads a segment, or Sowatch's state changes. */
+function watchStatus(sowatch, hls) {
+  let stateText = "";
+  const showStatus = (text) => (document.querySelector("#status").textContent = text);
+  sowatch.on("state", ({ state, error }) => {
+    stateText = `Sowatch is ${state}${error ? `: ${error.message}` : ""}`;
+    showStatus(stateText);
+  });
+  hls.on(Hls.Events.FRAG_LOADED, () => showStatus(stateText));
+  hls.on(Hls.Events.ERROR, (_, event) => {
+    if (event.fatal || event.type === Hls.ErrorTypes.NETWORK_ERROR) {
+      showStatus(describePlayerError(event));
+    }
+  });
+}
+
 async function playTitle() {
-  const status = document.querySelector("#status");
   const { account_url: accountUrl } = await (await fetch("settings.json")).json();
   const reporter = parameters.has("viewer") ? await import("./report.js") : undefined;
   const hls = new Hls();
   const sowatch = new Sowatch({ accountUrl, title });
-  sowatch.on("state", ({ state, error }) => {
-    status.textContent = `Sowatch is ${state}${error ? `: ${error.message}` : ""}`;
-  });
+  watchStatus(sowatch, hls);
   sowatch.attachHls(hls);
   reporter?.startReports(parameters, sowatch, hls, video);
   hls.loadSource(sowatch.url);

@@ -38,6 +38,9 @@ export interface AccountResponse<Body> {
 /** The service has rejected the JWT, and also the one that replaced it. */
 export class LoginError extends SowatchError {}
 
+/** A 401 or 410 from a service that may have missed a key rotation or an undo. */
+export class StaleError extends SowatchError {}
+
 const REQUEST_TIMEOUT_MS = 10_000;
 const TOKEN_TIMEOUT_MS = 5_000;
 
@@ -54,19 +57,22 @@ export class AccountClient {
   fetchCredential(
     previous: string | undefined,
     includesDescriptor: boolean,
-    titleId?: number,
+    opened?: Descriptor,
   ): Promise<AccountResponse<CredentialGrant>> {
-    const query = includesDescriptor ? `?${this.formatQuery(titleId)}` : "";
+    const query = includesDescriptor ? `?${this.formatQuery(opened)}` : "";
     return this.callService("POST", `v1/credentials${query}`, previous);
   }
 
-  fetchDescriptor(credential: string, titleId?: number): Promise<AccountResponse<Descriptor>> {
-    return this.callService("GET", `v1/descriptor?${this.formatQuery(titleId)}`, credential);
+  fetchDescriptor(credential: string, opened?: Descriptor): Promise<AccountResponse<Descriptor>> {
+    return this.callService("GET", `v1/descriptor?${this.formatQuery(opened)}`, credential);
   }
 
-  /** An open title is selected by `titleId`, since another encode may have taken the name. */
-  private formatQuery(titleId: number | undefined): string {
-    const idQuery = titleId === undefined ? "" : `&id=${titleId}`;
+  /**
+   * An open title is selected by its id, since another encode may have taken the name. Its digest
+   * proves the earlier grant, so that a withdrawal is also told without a valid login.
+   */
+  private formatQuery(opened: Descriptor | undefined): string {
+    const idQuery = opened ? `&id=${opened.title.id}&digest=${opened.manifest_digest}` : "";
     return `title=${encodeURIComponent(this.settings.title)}${idQuery}`;
   }
 
@@ -81,8 +87,10 @@ export class AccountClient {
       ...(credential === undefined ? {} : { Authorization: `Bearer ${credential}` }),
       ...(this.token === undefined ? {} : { "Sowatch-Login": this.token }),
     };
+    // A browser would keep a 410 without an expiry, and so beyond an undo.
+    const cache = method === "GET" ? "no-store" : "default";
     try {
-      return await readResponse<Body>(await this.sendRequest(path, { method, headers }));
+      return await readResponse<Body>(await this.sendRequest(path, { method, headers, cache }));
     } catch (error) {
       if (error instanceof LoginError && !isTokenRejected && this.settings.getToken) {
         return this.callService(method, path, credential, true);
@@ -115,11 +123,9 @@ export class AccountClient {
 
 async function readResponse<Body>(response: Response): Promise<AccountResponse<Body>> {
   const { status } = response;
+  const isStale = response.headers.has("Sowatch-Stale");
   if (response.ok) {
-    return {
-      body: (await response.json()) as Body,
-      isStale: response.headers.has("Sowatch-Stale"),
-    };
+    return { body: (await response.json()) as Body, isStale };
   }
   const body = (await response.json().catch(() => null)) as {
     error?: string;
@@ -128,6 +134,12 @@ async function readResponse<Body>(response: Response): Promise<AccountResponse<B
   const message = `the account service answered ${status}: ${body?.error ?? response.statusText}`;
   if (status === 401 && body?.code === "login_rejected") {
     throw new LoginError("refused", message, status);
+  }
+  if (body?.code === "title_deleted") {
+    throw new SowatchError("refused", message, 410);
+  }
+  if (isStale && (status === 401 || status === 410)) {
+    throw new StaleError("refused", message, status);
   }
   throw new SowatchError(isRefusal(status) ? "refused" : "unavailable", message, status);
 }

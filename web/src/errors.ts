@@ -27,3 +27,7 @@ export function convertError(error: unknown): SowatchError {
 export function isRefusal(status: number): boolean {
   return status === 401 || status === 403 || status === 410;
 }
+
+export function createWithdrawalError(): SowatchError {
+  return new SowatchError("refused", "the title is withdrawn", 410);
+}

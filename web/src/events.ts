@@ -14,7 +14,7 @@ export interface Statistics {
   uploadedBytes: number;
   /** Verified bytes that the player was given, from any source or from the cache. */
   deliveredBytes: number;
-  /** Requests that the player made by itself. Their bytes are not counted. */
+  /** Requests that Sowatch left to the player. Their bytes are not counted. */
   bypassedRequestCount: number;
   pieceCount: number;
   latePieceCount: number;

@@ -3,28 +3,63 @@ import type { HlsConfig, Loader, LoaderCallbacks, LoaderConfiguration } from "hl
 import type { LoaderContext, LoaderStats } from "hls.js";
 import type { Bytes } from "./bytes.js";
 import { convertError } from "./errors.js";
+import { Router } from "./router.js";
 import type { Viewer } from "./viewer.js";
 
 /** The agent prefetches beyond this from peers. A longer buffer would be filled from servers. */
 const MAX_BUFFER_SECONDS = 12;
 
-/** Makes `hls` load through `viewer`, and through its earlier loader what `viewer` declines. */
+/** hls.js prefers the last two, which its option `cmcd` also sets. */
+const LOADER_OPTIONS = ["loader", "pLoader", "fLoader"] as const;
+
+const attachments = new WeakMap<Hls, { router: Router; limitBuffer: () => void }>();
+
+/** Makes `hls` load the title through `viewer`, and through its own loaders what `viewer` declines. */
 export function attachHls(viewer: Viewer, hls: Hls): void {
-  const { loader: FallbackLoader, maxMaxBufferLength } = hls.config;
-  hls.config.loader = class extends SowatchLoader {
-    constructor(config: HlsConfig) {
-      super(viewer, hls, new FallbackLoader(config));
+  const { router, limitBuffer } = attachments.get(hls) ?? createAttachment(hls);
+  router.addViewer(viewer);
+  viewer.recorder.addListener("state", limitBuffer);
+  limitBuffer();
+  hls.on((hls.constructor as typeof Hls).Events.DESTROYING, () => viewer.close());
+}
+
+function createAttachment(hls: Hls): { router: Router; limitBuffer: () => void } {
+  const { config, userConfig } = hls;
+  const { maxMaxBufferLength } = config;
+  const router = new Router();
+  const wrapLoader = (option: unknown) => {
+    const FallbackLoader = option as HlsConfig["loader"];
+    return !option || FallbackLoader.prototype instanceof SowatchLoader
+      ? option
+      : class extends SowatchLoader {
+          constructor(loaderConfig: HlsConfig) {
+            super(router, hls, new FallbackLoader(loaderConfig));
+          }
+        };
+  };
+  // The players of interstitials and I-frames are built from `userConfig`, which pages may share.
+  const childConfig = { loader: config.loader, ...userConfig };
+  for (const name of LOADER_OPTIONS) {
+    let loader = wrapLoader(config[name]);
+    Object.defineProperty(config, name, {
+      enumerable: true,
+      get: () => loader,
+      set: (replacement: unknown) => (loader = wrapLoader(replacement)),
+    });
+    Object.assign(childConfig, {
+      [name]: wrapLoader(childConfig[name]),
+    });
+  }
+  Object.assign(hls, { userConfig: childConfig });
+  const limitBuffer = () => {
+    if (userConfig.maxMaxBufferLength === undefined) {
+      const isUsed = router.viewers.some(({ state }) => state !== "bypassed" && state !== "closed");
+      config.maxMaxBufferLength = isUsed ? MAX_BUFFER_SECONDS : maxMaxBufferLength;
     }
   };
-  if (hls.userConfig.maxMaxBufferLength === undefined) {
-    const limitBuffer = () => {
-      hls.config.maxMaxBufferLength =
-        viewer.state === "bypassed" ? maxMaxBufferLength : MAX_BUFFER_SECONDS;
-    };
-    viewer.recorder.addListener("state", limitBuffer);
-    limitBuffer();
-  }
-  hls.on((hls.constructor as typeof Hls).Events.DESTROYING, () => viewer.close());
+  const attachment = { router, limitBuffer };
+  attachments.set(hls, attachment);
+  return attachment;
 }
 
 class SowatchLoader implements Loader<LoaderContext> {
@@ -39,7 +74,7 @@ class SowatchLoader implements Loader<LoaderContext> {
   private callbacks: LoaderCallbacks<LoaderContext> | undefined;
 
   constructor(
-    private readonly viewer: Viewer,
+    private readonly router: Router,
     private readonly hls: Hls,
     private readonly fallback: Loader<LoaderContext>,
   ) {
@@ -54,6 +89,11 @@ class SowatchLoader implements Loader<LoaderContext> {
     const { stats } = this;
     const { signal } = this.controller;
     this.context = context;
+    const viewer = this.router.findViewer(context.url, () => true);
+    if (!viewer) {
+      this.fallback.load(context, config, callbacks);
+      return;
+    }
     this.callbacks = callbacks;
     stats.loading.start = performance.now();
     const recordProgress = (byteCount: number, totalBytes: number) => {
@@ -66,7 +106,7 @@ class SowatchLoader implements Loader<LoaderContext> {
       ? { offset: context.rangeStart, endOffset: context.rangeEnd }
       : {};
     const request = { ...range, signal, media: this.hls.media, onProgress: recordProgress };
-    this.viewer.loadFile(context.url, request).then(
+    viewer.loadFile(context.url, request).then(
       (file) => {
         this.callbacks = undefined;
         if (signal.aborted) {

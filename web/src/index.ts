@@ -19,21 +19,27 @@ export class Sowatch {
     this.viewer = new Viewer(resolveOptions(options));
   }
 
-  /** The URL for the player: the option `url`, or else a placeholder. */
+  /** The URL for the player: the option `url`, or else a placeholder for this instance. */
   get url(): string {
-    return this.viewer.url;
+    return this.viewer.urls.entryUrl;
   }
 
   get state(): State {
     return this.viewer.state;
   }
 
-  /** Call it before `hls.loadSource`. Destroying `hls` closes this instance. */
+  /**
+   * Call it before `hls.loadSource`. Destroying `hls` closes this instance. For the next title,
+   * attach another instance to the same player.
+   */
   attachHls(hls: Hls): void {
     attachHls(this.viewer, hls);
   }
 
-  /** Call it before `player.load`, and `close` when the player is destroyed. */
+  /**
+   * Call it before `player.load`, and `close` when the player has finished with the title. For the
+   * next title, attach another instance to the same player.
+   */
   attachShaka(player: ShakaPlayer, shaka: ShakaLibrary): void {
     attachShaka(this.viewer, player, shaka);
   }
@@ -58,7 +64,10 @@ export class Sowatch {
     this.viewer.setSharing(mode);
   }
 
-  /** Leaves the swarm. The cache stays for the next page. */
+  /**
+   * Leaves the swarm, and the player to its own loaders unless the title is refused. The cache stays
+   * for the next page.
+   */
   close(): void {
     this.viewer.close();
   }

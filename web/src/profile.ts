@@ -3,6 +3,7 @@ import { areEqual, hashBytes, type Bytes } from "./bytes.js";
 import type { Credential } from "./credential.js";
 import { SowatchError } from "./errors.js";
 import { addAbortListener, limitWait } from "./timers.js";
+import { accessWebStorage } from "./web-storage.js";
 
 /** One record, so that a peer id is never kept without its map version. */
 interface Identity {
@@ -27,10 +28,13 @@ interface Schema extends DBSchema {
 
 const IDENTITY_KEY = "identity";
 const MAX_PROFILE_COUNT = 4;
-const OPEN_TIMEOUT_MS = 5_000;
+const READ_TIMEOUT_MS = 5_000;
 
 /** A release is asynchronous. Without waiting for it, this page would take another profile. */
 let latestRelease: Promise<unknown> | undefined;
+
+/** The keys under which this page has stored its first profile's index, for a reload of the tab. */
+const storedKeys = new Set<string>();
 
 /**
  * A peer id with its map version and its cache. A Web Lock gives it to one tab at a time. Without
@@ -53,7 +57,7 @@ export class Profile {
   /** The profile is held until `lifetime` aborts, which also happens if the browser evicts it. */
   static async open(accountUrl: string, lifetime: AbortController): Promise<Profile> {
     const opening = Profile.openStored(accountUrl, lifetime).catch(() => undefined);
-    return (await limitWait(opening, OPEN_TIMEOUT_MS)) ?? new Profile();
+    return (await limitWait(opening, READ_TIMEOUT_MS)) ?? new Profile();
   }
 
   private static async openStored(
@@ -64,9 +68,16 @@ export class Profile {
       lifetime.abort(new SowatchError("interrupted", "the storage has been evicted"));
     const estimate = navigator.storage.estimate().catch(() => ({ quota: undefined }));
     await latestRelease;
-    for (let index = 0; index < MAX_PROFILE_COUNT; index++) {
-      const name = `sowatch ${accountUrl} ${index}`;
+    const key = `sowatch ${accountUrl}`;
+    const tabIndex = Number(accessWebStorage(() => sessionStorage.getItem(key))) || 0;
+    for (const index of new Set([tabIndex, ...Array(MAX_PROFILE_COUNT).keys()])) {
+      const name = `${key} ${index}`;
+      lifetime.signal.throwIfAborted();
       if (await tryLock(name, lifetime.signal)) {
+        if (!storedKeys.has(key)) {
+          storedKeys.add(key);
+          accessWebStorage(() => sessionStorage.setItem(key, String(index)));
+        }
         const database = await openDB<Schema>(name, 1, {
           upgrade(created, _oldVersion, _newVersion, transaction) {
             ignoreAbort(transaction);
@@ -137,7 +148,7 @@ export class Profile {
 
   /** Registers `opened`, and returns the titles that have pieces, least recently opened first. */
   async openTitle(opened: CachedTitle): Promise<{ title: CachedTitle; pieces: number[] }[]> {
-    const titles = await this.tryAccess(async (database) => {
+    const titles = await this.tryRead(async (database) => {
       const transaction = ignoreAbort(database.transaction(["titles", "pieces"], "readwrite"));
       const titleStore = transaction.objectStore("titles");
       const pieceStore = transaction.objectStore("pieces");
@@ -170,7 +181,7 @@ export class Profile {
 
   /** Returns undefined if the piece is gone, or does not match `hash` or else its stored hash. */
   readPiece(titleId: number, piece: number, hash?: Bytes): Promise<Bytes | undefined> {
-    return this.tryAccess(async (database) => {
+    return this.tryRead(async (database) => {
       const stored = await ignoreAbort(database.transaction("pieces")).store.get([titleId, piece]);
       const isIntact = stored && areEqual(await hashBytes(stored.bytes), hash ?? stored.hash);
       return isIntact ? stored.bytes : undefined;
@@ -189,6 +200,13 @@ export class Profile {
       await Promise.all([identity ? store.put(identity, IDENTITY_KEY) : store.clear(), done]);
       return true as const;
     });
+  }
+
+  /** As `tryAccess`, for an operation that playback waits for. */
+  private tryRead<T>(
+    operation: (database: IDBPDatabase<Schema>) => Promise<T>,
+  ): Promise<T | undefined> {
+    return limitWait(this.tryAccess(operation), READ_TIMEOUT_MS);
   }
 
   /** Returns undefined if the storage is absent, full or failing. */

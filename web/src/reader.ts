@@ -7,7 +7,7 @@ import type { TransferParts, Transfers } from "./transfers.js";
 /** The agent would take a longer step for a seek. */
 const MAX_STEP_BYTES = 256 * 1_024;
 
-/** A read fails after this long without a byte: twice a piece's deadline. */
+/** A read fails after this long without progress: twice a piece's deadline. */
 const STALL_TIMEOUT_MS = 8_000;
 
 const CHECK_INTERVAL_MS = 500;
@@ -51,7 +51,8 @@ export class TitleReader {
     const { manifest, memory, cache, tree, driver } = this.parts;
     const readerId = ++this.latestReaderId;
     // The agent may wait for a peer until the buffer runs low.
-    const startMs = performance.now() + Math.max(0, measureBufferMs(request.media));
+    let progressMs = performance.now() + Math.max(0, measureBufferMs(request.media));
+    const blockIndexes = new Map<string, number>();
     const end = start + output.length;
     const removeListener = addAbortListener(request.signal, () => memory.notifyReaders());
     let position = start;
@@ -77,6 +78,10 @@ export class TitleReader {
             memory.addPiece(piece, stored);
           }
         } else {
+          const hasProgress = this.transfers.detectProgress(piece, blockIndexes);
+          if (hasProgress || awaitedPosition !== position) {
+            progressMs = Math.max(progressMs, performance.now());
+          }
           if (awaitedPosition !== position) {
             awaitedPosition = position;
             tree.requestHashes(piece);
@@ -84,7 +89,7 @@ export class TitleReader {
               agent.awaitBytes(readerId, position, end, measureBufferMs(request.media)),
             );
           }
-          this.checkProgress(piece, startMs);
+          this.checkProgress(piece, progressMs);
           await limitWait(memory.waitForChange(), CHECK_INTERVAL_MS);
         }
       }
@@ -94,10 +99,10 @@ export class TitleReader {
     }
   }
 
-  private checkProgress(piece: number, startMs: number): void {
-    if (performance.now() - Math.max(startMs, this.transfers.progressMs) >= STALL_TIMEOUT_MS) {
+  private checkProgress(piece: number, progressMs: number): void {
+    if (performance.now() - progressMs >= STALL_TIMEOUT_MS) {
       const message = `no source has supplied piece ${piece} for ${STALL_TIMEOUT_MS} ms`;
-      throw this.transfers.fault ?? new SowatchError("unavailable", message);
+      throw this.transfers.findFault(piece) ?? new SowatchError("unavailable", message);
     }
   }
 }

@@ -1,12 +1,27 @@
 import { joinBytes, type Bytes } from "./bytes.js";
 import { convertError, isRefusal, SowatchError } from "./errors.js";
 import type { Grant } from "./grant.js";
-import { startTimer } from "./timers.js";
+import { limitWait, startTimer } from "./timers.js";
 
 /** The next host is asked too after this long without a response. */
 const HEDGE_DELAY_MS = 700;
 
 const SILENCE_TIMEOUT_MS = 8_000;
+
+/** A stored refusal or a damaged copy would be the answer to every retry. */
+export const UNCACHED_REQUEST = { credentials: "omit", cache: "no-store" } as const;
+
+const MAX_PROBE_COUNT = 8;
+const PROBE_TIMEOUT_MS = 4_000;
+
+/** A server's record of the title. See docs/pieces.md. */
+export interface TitleStatus {
+  isWithdrawn: boolean;
+  /** 0 if it cannot be compared with others. */
+  version: number;
+  /** The time since a tracker confirmed the server's catalogue. */
+  ageMs: number;
+}
 
 /** Locates a title's pieces and metadata on the servers and the account service. */
 export class Servers {
@@ -41,6 +56,29 @@ export class Servers {
     return url?.href;
   }
 
+  /** Asks the first servers for the piece after the title's last, which takes no slot. */
+  async probeServers(pieceCount: number): Promise<TitleStatus[]> {
+    const controller = new AbortController();
+    const statuses: TitleStatus[] = [];
+    const requests = this.grant.descriptor.servers
+      .slice(0, MAX_PROBE_COUNT)
+      .map(async ({ server_id: id, endpoint }) => {
+        const url = this.formatUrl(String(id), endpoint, `pieces/${pieceCount}`);
+        const { status, headers } = await fetch(url, {
+          ...UNCACHED_REQUEST,
+          signal: controller.signal,
+        });
+        const version = Number(headers.get("Sowatch-Title-Version"));
+        const ageMs = 1_000 * Number(headers.get("Sowatch-Catalogue-Age") ?? Infinity);
+        if (status === 410 || (status === 404 && version > 0)) {
+          statuses.push({ isWithdrawn: status === 410, version, ageMs });
+        }
+      });
+    await limitWait(Promise.allSettled(requests), PROBE_TIMEOUT_MS);
+    controller.abort();
+    return statuses;
+  }
+
   /** Returns `resource` from the first host whose copy `isAuthentic` accepts. */
   fetchMetadata(
     resource: string,
@@ -63,7 +101,7 @@ export class Servers {
         }
         runningCount++;
         const cancelHedge = startTimer(askNextHost, HEDGE_DELAY_MS);
-        fetchBytes(host.url, headers, controller.signal, cancelHedge)
+        fetchBytes(host.url, { ...UNCACHED_REQUEST, headers }, controller.signal, cancelHedge)
           .then(async (bytes) => {
             if (!(await isAuthentic(bytes))) {
               throw new SowatchError("unavailable", `the ${resource} does not match its hash`);
@@ -109,18 +147,19 @@ export async function readBody(response: Response, onChunk: (chunk: Bytes) => vo
   }
 }
 
-async function fetchBytes(
+/** Fails after `SILENCE_TIMEOUT_MS` without a byte. */
+export async function fetchBytes(
   url: string,
-  headers: HeadersInit,
-  signal: AbortSignal,
-  onResponse: () => void,
+  request: RequestInit,
+  signal?: AbortSignal,
+  onResponse?: () => void,
 ): Promise<Bytes> {
   const controller = new AbortController();
   const abortRequest = () => controller.abort();
-  signal.addEventListener("abort", abortRequest);
+  signal?.addEventListener("abort", abortRequest);
   let cancelTimeout = startTimer(abortRequest, SILENCE_TIMEOUT_MS);
-  const response = await fetch(url, { headers, credentials: "omit", signal: controller.signal });
-  onResponse();
+  const response = await fetch(url, { ...request, signal: controller.signal });
+  onResponse?.();
   const { status } = response;
   if (!response.ok) {
     const message = `${new URL(url).origin} answered ${status}`;

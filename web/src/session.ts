@@ -4,6 +4,7 @@ import { formatHex, hashBytes, type Bytes } from "./bytes.js";
 import { PieceCache } from "./cache.js";
 import type { Download } from "./download.js";
 import { AgentDriver } from "./driver.js";
+import type { SowatchError } from "./errors.js";
 import type { Diagnostics, PieceRecord, Recorder } from "./events.js";
 import { GatewayLink, type Greeting } from "./gateway.js";
 import type { Grant } from "./grant.js";
@@ -40,6 +41,7 @@ export class Session {
   private readonly driver: AgentDriver;
   private readonly memory: PieceMemory;
   private readonly cache: PieceCache;
+  private readonly origins: Origins;
   private readonly transfers: Transfers;
   private readonly uploader: Uploader;
   private readonly gateway: GatewayLink;
@@ -64,7 +66,19 @@ export class Session {
     const memory = new PieceMemory(manifest, tree);
     const cache = new PieceCache(grant.descriptor.title.id, manifest, memory, profile, driver);
     const origins = new Origins(grant, manifest, servers, settings.url);
-    const transferParts = { manifest, tree, memory, cache, servers, origins, driver, recorder };
+    const transferParts = {
+      manifest,
+      tree,
+      memory,
+      cache,
+      servers,
+      origins,
+      driver,
+      recorder,
+      grant,
+    };
+    grant.probeServers = () => servers.probeServers(manifest.getPieceCount());
+    this.origins = origins;
     this.driver = driver;
     this.memory = memory;
     this.cache = cache;
@@ -118,6 +132,11 @@ export class Session {
       cachedPieceCount: cachedTitles.reduce((sum, { pieces }) => sum + pieces.length, 0),
     });
     return session;
+  }
+
+  /** A server's or an origin's refusal, until one of them supplies verified bytes. */
+  get refusal(): SowatchError | undefined {
+    return this.transfers.refusal;
   }
 
   /** Call when the sharing mode has changed. */
@@ -175,8 +194,11 @@ export class Session {
       settings.uplinkBitsPerSecond,
       settings.slotCount,
     );
-    grant.onRenewed = () =>
+    grant.onRenewed = () => {
+      void this.origins.updateSignatures();
       this.driver.callAgent((running) => running.applyDescriptor(convertDescriptor(grant)));
+    };
+    void this.origins.updateSignatures();
     this.driver.start(agent);
     this.updateSharing();
     this.gateway.connect();

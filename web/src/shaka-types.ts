@@ -9,7 +9,7 @@ export interface ShakaRequest {
 /** The parts of the `shaka` namespace that are used. */
 export interface ShakaLibrary {
   net: {
-    NetworkingEngine: { registerScheme(scheme: string, plugin: never): unknown };
+    NetworkingEngine: { prototype: object; registerScheme(scheme: string, plugin: never): unknown };
     HttpFetchPlugin: { parse(...parameters: never[]): unknown };
   };
   util: {
@@ -18,10 +18,14 @@ export interface ShakaLibrary {
   };
 }
 
+/** The parts of a `shaka.net.NetworkingEngine` that are used. */
+export interface ShakaEngine {
+  registerRequestFilter(filter: (type: number, request: ShakaRequest) => void): unknown;
+  unregisterRequestFilter(filter: (type: number, request: ShakaRequest) => void): unknown;
+}
+
 /** The parts of a `shaka.Player` that are used. */
 export interface ShakaPlayer {
   getMediaElement(): HTMLMediaElement | null;
-  getNetworkingEngine(): {
-    registerRequestFilter(filter: (type: number, request: ShakaRequest) => void): unknown;
-  } | null;
+  getNetworkingEngine(): ShakaEngine | null;
 }

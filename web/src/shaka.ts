@@ -1,5 +1,6 @@
 import { convertError } from "./errors.js";
-import type { ShakaLibrary, ShakaPlayer, ShakaRequest } from "./shaka-types.js";
+import { Router } from "./router.js";
+import type { ShakaEngine, ShakaLibrary, ShakaPlayer, ShakaRequest } from "./shaka-types.js";
 import type { Viewer } from "./viewer.js";
 
 interface Operation {
@@ -8,46 +9,129 @@ interface Operation {
 }
 
 type SchemePlugin = (uri: string, request: ShakaRequest, ...rest: unknown[]) => Operation;
+type SendRequest = (type: number, request: ShakaRequest, context: unknown) => unknown;
+
+/** `url` is the one that the player asked for, before any request filter. */
+interface Route {
+  viewer: Viewer;
+  url: string;
+  player: ShakaPlayer | undefined;
+}
 
 // The values of Shaka's enumerations, which its API documents.
 const RequestType = { MANIFEST: 0, SEGMENT: 1 };
 const Severity = { RECOVERABLE: 1, CRITICAL: 2 };
 const ErrorCode = { BAD_HTTP_STATUS: 1001, HTTP_ERROR: 1002, OPERATION_ABORTED: 7001 };
 
-let attachedCount = 0;
+const SCHEME = "sowatch";
+const PREFIX_PATTERN = /^sowatch:/;
 
-/** Makes `player` load through `viewer`, and through `fetch` what `viewer` declines. */
+const attachments = new WeakMap<ShakaEngine, { router: Router; player: ShakaPlayer }>();
+const routes = new WeakMap<ShakaRequest, Route>();
+
+/** Each load has an engine of its own for playlists, which does not name its player. */
+const sharedRouters = new WeakMap<ShakaLibrary, Router>();
+
+/** Makes `player` load the title through `viewer`, and through `fetch` what `viewer` declines. */
 export function attachShaka(viewer: Viewer, player: ShakaPlayer, shaka: ShakaLibrary): void {
-  // Schemes are global, so each player gets its own.
-  const scheme = `sowatch${++attachedCount}`;
+  const engine = player.getNetworkingEngine();
+  if (!engine) {
+    throw new TypeError("player is destroyed");
+  }
+  const attachment = attachments.get(engine) ?? { router: new Router(), player };
+  attachments.set(engine, attachment);
+  attachment.router.addViewer(viewer);
+  (sharedRouters.get(shaka) ?? interceptRequests(shaka)).addViewer(viewer);
+}
+
+/**
+ * A request filter cannot do this: Shaka selects the scheme's plugin before it runs the filters, and
+ * the page's own filters may change the URL or remove other filters.
+ */
+function interceptRequests(shaka: ShakaLibrary): Router {
+  const sharedRouter = new Router();
+  const { NetworkingEngine } = shaka.net;
+  const prototype = NetworkingEngine.prototype as { request: SendRequest };
+  const sendRequest = prototype.request;
+  prototype.request = function (this: ShakaEngine, type, request, context) {
+    const route = findRoute(this, sharedRouter, type, request);
+    if (!route) {
+      return sendRequest.call(this, type, request, context);
+    }
+    routes.set(request, route);
+    // This filter comes last, so that the page's filters get the URLs without the prefix.
+    this.unregisterRequestFilter(addPrefix);
+    this.registerRequestFilter(addPrefix);
+    addPrefix(type, request);
+    const operation = sendRequest.call(this, type, request, context);
+    request.uris = request.uris.map(removePrefix);
+    return operation;
+  };
+  NetworkingEngine.registerScheme(SCHEME, createPlugin(shaka) as never);
+  sharedRouters.set(shaka, sharedRouter);
+  return sharedRouter;
+}
+
+function findRoute(
+  engine: ShakaEngine,
+  sharedRouter: Router,
+  type: number,
+  request: ShakaRequest,
+): Route | undefined {
+  const { router = sharedRouter, player } = attachments.get(engine) ?? {};
+  const isMedia = type === RequestType.MANIFEST || type === RequestType.SEGMENT;
+  routes.delete(request);
+  request.uris = request.uris.map(removePrefix);
+  for (const url of request.method === "POST" ? [] : request.uris) {
+    const viewer = router.findViewer(url, ({ urls }) =>
+      player ? isMedia : urls.isInEntryDirectory(url),
+    );
+    if (viewer) {
+      return { viewer, url, player };
+    }
+  }
+  return undefined;
+}
+
+function addPrefix(_type: number, request: ShakaRequest): void {
+  if (routes.has(request)) {
+    request.uris = request.uris.map((uri) => `${SCHEME}:${removePrefix(uri)}`);
+  }
+}
+
+function removePrefix(uri: string): string {
+  return uri.replace(PREFIX_PATTERN, "");
+}
+
+function createPlugin(shaka: ShakaLibrary): SchemePlugin {
   const createError = (severity: number, code: number, ...details: unknown[]) =>
     new shaka.util.Error(severity, Math.floor(code / 1_000), code, ...details);
 
-  const plugin: SchemePlugin = (prefixedUri, request, ...rest) => {
-    const uri = prefixedUri.slice(scheme.length + 1);
+  return (prefixedUri, request, ...rest) => {
+    const { viewer, url, player } = routes.get(request) as Route;
     const controller = new AbortController();
     let fallback: Operation | undefined;
     const loadResponse = async () => {
       const [, first, last] = /bytes=(\d+)-(\d+)?/.exec(request.headers.Range ?? "") ?? [];
       const startMs = performance.now();
       const file = await viewer
-        .loadFile(uri, {
+        .loadFile(url, {
           offset: Number(first ?? 0),
           endOffset: request.method === "HEAD" ? 0 : Number(last ?? Infinity) + 1,
           signal: controller.signal,
-          media: player.getMediaElement(),
+          media: player?.getMediaElement() ?? null,
         })
         .catch((thrown: unknown) => {
           const { code, status, message } = convertError(thrown);
           throw controller.signal.aborted
             ? createError(Severity.RECOVERABLE, ErrorCode.OPERATION_ABORTED)
             : code === "refused" || code === "not_found"
-              ? createError(Severity.CRITICAL, ErrorCode.BAD_HTTP_STATUS, uri, status, message)
-              : createError(Severity.RECOVERABLE, ErrorCode.HTTP_ERROR, uri, message);
+              ? createError(Severity.CRITICAL, ErrorCode.BAD_HTTP_STATUS, url, status, message)
+              : createError(Severity.RECOVERABLE, ErrorCode.HTTP_ERROR, url, message);
         });
       if (!file) {
         fallback = (shaka.net.HttpFetchPlugin as { parse: SchemePlugin }).parse(
-          uri,
+          removePrefix(prefixedUri),
           request,
           ...rest,
         );
@@ -55,15 +139,15 @@ export function attachShaka(viewer: Viewer, player: ShakaPlayer, shaka: ShakaLib
       }
       const [, onProgress] = rest as [unknown, ((...values: number[]) => void)?];
       onProgress?.(performance.now() - startMs, file.bytes.length, 0);
-      const type = file.url.endsWith(".mpd") ? "application/dash+xml" : "application/x-mpegurl";
+      const type = /\.mpd$/i.test(file.path) ? "application/dash+xml" : "application/x-mpegurl";
       return {
         uri: file.url,
-        originalUri: uri,
+        originalUri: url,
         originalRequest: request,
         status: 200,
         data: file.bytes.buffer,
-        // Shaka asks for the type of a placeholder URL, which has no extension.
-        headers: file.url === uri ? {} : { "content-type": type },
+        // Shaka asks for the type of an entry URL that has no extension.
+        headers: file.isEntry ? { "content-type": type } : {},
       };
     };
     const abortOperation = () => {
@@ -75,11 +159,4 @@ export function attachShaka(viewer: Viewer, player: ShakaPlayer, shaka: ShakaLib
       abortOperation,
     ) as Operation;
   };
-
-  shaka.net.NetworkingEngine.registerScheme(scheme, plugin as never);
-  player.getNetworkingEngine()?.registerRequestFilter((type, request) => {
-    if (type === RequestType.MANIFEST || type === RequestType.SEGMENT) {
-      request.uris = request.uris.map((uri) => (/^https?:/.test(uri) ? `${scheme}:${uri}` : uri));
-    }
-  });
 }

@@ -4,6 +4,7 @@ import { Download, type DownloadListener } from "./download.js";
 import type { AgentDriver } from "./driver.js";
 import { isRefusal, SowatchError } from "./errors.js";
 import type { Events, Recorder } from "./events.js";
+import type { Grant } from "./grant.js";
 import type { Manifest } from "./manifest.js";
 import type { PieceMemory } from "./memory.js";
 import type { Origins } from "./origins.js";
@@ -11,7 +12,13 @@ import { formatRange, readBody, type Servers } from "./servers.js";
 import type { SourceConnection } from "./source-connection.js";
 import { BLOCK_BYTES, type Tree } from "./tree.js";
 
+const MAX_FAULT_COUNT = 256;
+
+/** An origin that has sent nothing for a piece's deadline is reported. */
+const SILENT_ORIGIN_MS = 4_000;
+
 export interface TransferParts {
+  grant: Grant;
   manifest: Manifest;
   tree: Tree;
   memory: PieceMemory;
@@ -27,11 +34,11 @@ export interface TransferParts {
  * the whole piece at the end.
  */
 export class Transfers implements DownloadListener {
-  /** When a byte last arrived that has not failed verification since. */
-  progressMs = 0;
+  /** A server's or an origin's refusal, until one of them supplies verified bytes. */
+  refusal: SowatchError | undefined;
 
-  /** A server's or an origin's refusal or corrupt piece, until one of them supplies a right one. */
-  fault: SowatchError | undefined;
+  /** A corrupt response or an origin's failure, until the byte at `offset` has been verified. */
+  private readonly faultsByPiece = new Map<number, { error: SowatchError; offset: number }>();
 
   private readonly downloads = new Set<Download>();
 
@@ -52,7 +59,9 @@ export class Transfers implements DownloadListener {
       connection.startDownload(this.parts.cache.titleId, download);
     } else {
       const body =
-        source === "origin" ? this.parts.origins.runDownload(download) : this.fetchPiece(download);
+        source === "origin"
+          ? this.parts.origins.runDownload(download, this.faultsByPiece.has(download.piece))
+          : this.fetchPiece(download);
       const failIfIncomplete = () => download.fail();
       body.then(failIfIncomplete, failIfIncomplete);
     }
@@ -69,28 +78,65 @@ export class Transfers implements DownloadListener {
     this.parts.driver.requestPoll();
   }
 
+  /**
+   * Returns whether a download has reached a block that it had not reached before for this reader,
+   * and records that in `blockIndexes`. Retries thus do not count. Other pieces do, since they may
+   * fill the link, unless the reader's `piece` has a fault.
+   */
+  detectProgress(piece: number, blockIndexes: Map<string, number>): boolean {
+    let hasProgress = false;
+    for (const download of this.downloads) {
+      const { sourceId, originIndex } = download.transfer;
+      const key = `${download.piece} ${sourceId} ${originIndex}`;
+      const index = Math.floor((download.offset + download.receivedBytes) / BLOCK_BYTES);
+      const isRelevant = download.piece === piece || !this.faultsByPiece.has(piece);
+      if (isRelevant && download.receivedBytes > 0 && index > (blockIndexes.get(key) ?? -1)) {
+        blockIndexes.set(key, index);
+        hasProgress = true;
+      }
+    }
+    return hasProgress;
+  }
+
+  /** Returns why no source supplies `piece`, if that is known. */
+  findFault(piece: number): SowatchError | undefined {
+    const error = this.faultsByPiece.get(piece)?.error;
+    return error?.code === "corrupt" ? error : (this.refusal ?? error);
+  }
+
   cancelDownloads(): void {
     this.downloads.forEach((download) => download.cancel());
   }
 
   onBytesReceived(download: Download, byteCount: number): void {
     this.parts.recorder.statistics[`${download.source}Bytes`] += byteCount;
-    this.progressMs =
-      this.fault && download.source !== "peer" ? this.progressMs : performance.now();
     void this.runChecks(download);
   }
 
   onFailed(download: Download): void {
-    const { refusalStatus: status, transfer, source } = download;
+    const { refusalStatus: status, transfer, source, piece } = download;
     // A ticket is also refused outside its window, which says nothing about access.
     if (isRefusal(status) && source !== "peer" && (transfer.ticket === "" || status === 410)) {
-      this.fault = new SowatchError("refused", `the ${source} answered ${status}`, status);
+      this.refusal = new SowatchError("refused", `the ${source} answered ${status}`, status);
+      if (source === "server") {
+        this.parts.grant.requestDescriptor();
+      }
+    }
+    if (source === "origin") {
+      const message = `the origin ${status === 0 ? "failed" : `answered ${status}`} for piece ${piece}`;
+      const offset = download.offset + download.receivedBytes;
+      this.recordFault(download, new SowatchError("unavailable", message, status), offset);
     }
     this.endDownload(download, "failed");
     this.parts.driver.callAgent((agent) => agent.onTransferFailed(transfer, status !== 0));
   }
 
   onCancelled(download: Download): void {
+    const { source, receivedBytes, startMs, isEnded } = download;
+    const isSilent = receivedBytes === 0 && performance.now() - startMs >= SILENT_ORIGIN_MS;
+    if (source === "origin" && isSilent && !isEnded) {
+      this.parts.origins.reportFault(download);
+    }
     this.endDownload(download, "cancelled");
   }
 
@@ -207,15 +253,33 @@ export class Transfers implements DownloadListener {
       return;
     }
     const { source, piece, offset, corruptOffset, previous } = download;
-    if (source !== "peer" && isVerified) {
-      this.fault = undefined;
+    if (isVerified) {
+      const faultOffset = this.faultsByPiece.get(piece)?.offset ?? -1;
+      if (download.startOffset <= faultOffset && faultOffset < download.endOffset) {
+        this.faultsByPiece.delete(piece);
+      }
+      this.refusal = source === "peer" ? this.refusal : undefined;
     } else if (source !== "peer" && (!previous || corruptOffset >= offset)) {
       const message = `piece ${piece} from the ${source} does not match the manifest`;
-      this.fault = new SowatchError("corrupt", message);
+      const error = new SowatchError("corrupt", message);
+      this.recordFault(download, error, Math.max(offset, corruptOffset));
     }
     this.parts.recorder.statistics.rejectedTransferCount += Number(!isVerified);
     this.endDownload(download, isVerified ? "verified" : "rejected");
     this.parts.driver.callAgent((agent) => agent.onTransferFinished(download.transfer, isVerified));
+  }
+
+  private recordFault(download: Download, error: SowatchError, offset: number): void {
+    const { faultsByPiece } = this;
+    if (faultsByPiece.size >= MAX_FAULT_COUNT) {
+      faultsByPiece.clear();
+    }
+    if (error.code === "corrupt" || faultsByPiece.get(download.piece)?.error.code !== "corrupt") {
+      faultsByPiece.set(download.piece, { error, offset });
+    }
+    if (download.source === "origin") {
+      this.parts.origins.reportFault(download);
+    }
   }
 
   private endDownload(download: Download, outcome: Events["transfer"]["outcome"]): void {

@@ -102,9 +102,6 @@ export class Uploader {
     if (!(await this.isTicketAuthentic(ticket, titleId))) {
       return 403;
     }
-    if (!this.cache.containsPiece(titleId, piece)) {
-      return 404;
-    }
     const upload = controller.signal.aborted
       ? undefined
       : this.driver.callAgent((agent) =>
@@ -116,6 +113,10 @@ export class Uploader {
     const concurrentCount = this.uploads.add(upload).size;
     controller.signal.onabort = () => this.uploads.delete(upload);
     try {
+      // Only the holder of a valid ticket may learn what the cache holds.
+      if (!this.cache.containsPiece(titleId, piece)) {
+        return 404;
+      }
       const bytes = (await this.cache.readPiece(titleId, piece))?.subarray(offset, offset + length);
       if (bytes?.length !== length) {
         return bytes ? 416 : 404;

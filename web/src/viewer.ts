@@ -1,18 +1,17 @@
 import { AccountClient, type Descriptor, type WebSettings } from "./account.js";
 import type { Bytes } from "./bytes.js";
+import { EncodeCheck } from "./encode-check.js";
 import { convertError, SowatchError } from "./errors.js";
 import { Recorder, type Diagnostics, type State } from "./events.js";
-import { Grant } from "./grant.js";
-import type { TitleFile } from "./manifest.js";
+import { Grant, MAX_CATALOGUE_LAG_MS } from "./grant.js";
 import type { Settings, SharingMode } from "./options.js";
 import { Profile } from "./profile.js";
 import type { ReadRequest } from "./reader.js";
+import { Refusal } from "./refusal.js";
 import { Session } from "./session.js";
 import { addAbortListener, limitWait } from "./timers.js";
+import { TitleUrls } from "./title-urls.js";
 import { hasWebRtc } from "./webrtc.js";
-
-/** The URL of a title without an origin. The name is reserved, and never resolves. */
-const PLACEHOLDER_URL = "https://sowatch.invalid/";
 
 /** The player waits this long for a start before it loads from the origin. */
 const START_TIMEOUT_MS = 3_000;
@@ -26,15 +25,19 @@ export interface LoadedFile {
   bytes: Bytes;
   /** The URL against which the file's references are resolved. */
   url: string;
+  path: string;
+  isEntry: boolean;
 }
 
 /** Opens a session whenever there is none, and decides which requests bypass it. */
 export class Viewer {
   readonly recorder = new Recorder();
-  readonly url: string;
+  readonly urls: TitleUrls;
   state: State = "starting";
 
   private readonly account: AccountClient;
+  private readonly refusal: Refusal;
+  private readonly encodeCheck: EncodeCheck;
   private lifetime: AbortController | undefined;
   private opening = Promise.resolve();
   private opened: { session: Session; grant: Grant } | undefined;
@@ -43,47 +46,66 @@ export class Viewer {
   private retryMs = 0;
   private bypassEndMs = 0;
 
-  /** Lasts until the account service grants the title again, so that no outage bypasses it. */
-  private refusal: SowatchError | undefined;
+  /** Set from `pagehide` to `pageshow`. A session would then take the next page's profile. */
+  private pageShown: Promise<unknown> | undefined;
 
   /** The player keeps its playlists across sessions, so each must open the first one's content. */
   private firstDescriptor: Descriptor | undefined;
 
   constructor(private readonly settings: Settings) {
-    this.url = settings.url ?? PLACEHOLDER_URL;
+    this.urls = new TitleUrls(settings.url);
     this.account = new AccountClient(settings);
-    addEventListener("pagehide", this.interruptSession);
-    addEventListener("pageshow", this.startSession);
+    this.refusal = new Refusal(settings);
+    this.encodeCheck = new EncodeCheck(this.urls);
+    addEventListener("pagehide", this.onPageHidden);
     this.startSession();
     if (settings.url !== undefined) {
       preconnect(settings.url);
     }
   }
 
-  /** Resolves to undefined if the player is to load `url` by itself. */
-  async loadFile(url: string, request: ReadRequest): Promise<LoadedFile | undefined> {
+  /** Returns whether `text` is a URL of the title, or undefined if that is not known yet. */
+  claimUrl(text: string): boolean | undefined {
+    const { urls, state } = this;
+    const url = parseHttpUrl(text);
+    if (!url || (state === "closed" && !this.refusal.error)) {
+      return false;
+    }
+    if (urls.isEntry(url) || urls.isPlaceholder(url) || urls.findFile(url)) {
+      return true;
+    }
+    const isKnown =
+      this.settings.url === undefined || (urls.hasManifest && !this.encodeCheck.isInDoubt);
+    return isKnown || (state === "closed" && !urls.isInEntryDirectory(text)) ? false : undefined;
+  }
+
+  /** Resolves to undefined if the player is to load the URL `text` by itself. */
+  async loadFile(text: string, request: ReadRequest): Promise<LoadedFile | undefined> {
+    const url = new URL(text, document.baseURI);
     for (;;) {
+      await this.pageShown;
       request.signal.throwIfAborted();
       try {
         const file = await this.loadFromSession(url, request);
-        this.recorder.statistics.deliveredBytes += file?.bytes.length ?? 0;
-        this.recorder.statistics.bypassedRequestCount += Number(!file);
-        return file;
+        if (file) {
+          this.recorder.statistics.deliveredBytes += file.bytes.length;
+          return file;
+        }
       } catch (thrown) {
         request.signal.throwIfAborted();
         const error = convertError(thrown);
-        // A server's or an origin's refusal leaves the session open, and must outlast it.
-        this.refusal = error.code === "refused" ? error : this.refusal;
-        if (error.code === "unavailable" && this.settings.url !== undefined && !this.refusal) {
-          this.bypassEndMs = this.opened ? performance.now() + BYPASS_MS : 0;
-          this.setState("bypassed", error);
-          this.recorder.statistics.bypassedRequestCount++;
-          return undefined;
+        if (error.code === "interrupted" && this.state !== "closed") {
+          continue;
         }
-        if (error.code !== "interrupted" || this.state === "closed") {
+        if (error.code !== "unavailable" || !this.canBypass()) {
           throw error;
         }
+        this.bypassEndMs = performance.now() + BYPASS_MS;
+        this.setState("bypassed", error);
       }
+      this.encodeCheck.recordBypass(url);
+      this.recorder.statistics.bypassedRequestCount++;
+      return undefined;
     }
   }
 
@@ -97,72 +119,85 @@ export class Viewer {
   }
 
   close(): void {
-    removeEventListener("pagehide", this.interruptSession);
-    removeEventListener("pageshow", this.startSession);
+    removeEventListener("pagehide", this.onPageHidden);
     this.setState("closed");
     this.interruptSession();
   }
 
-  private async loadFromSession(
-    url: string,
-    request: ReadRequest,
-  ): Promise<LoadedFile | undefined> {
+  private canBypass(): boolean {
+    return this.settings.url !== undefined && !this.refusal.error && !this.opened?.session.refusal;
+  }
+
+  private async loadFromSession(url: URL, request: ReadRequest): Promise<LoadedFile | undefined> {
+    const { urls, encodeCheck } = this;
     this.opened?.grant.checkValidity();
     this.startSession();
     if (!this.opened) {
-      const canBypass = this.settings.url !== undefined && !this.refusal;
       const timeoutMs = Math.max(0, this.startDeadlineMs - performance.now());
-      await (canBypass ? limitWait(this.opening, timeoutMs) : this.opening);
+      await (this.canBypass() ? limitWait(this.opening, timeoutMs) : this.opening);
     }
     if (this.state === "closed") {
-      throw new SowatchError("interrupted", "the viewer is closed");
+      throw this.refusal.error ?? new SowatchError("interrupted", "the viewer is closed");
     }
     if (!this.opened) {
       const timeout = `the start has taken more than ${START_TIMEOUT_MS} ms`;
-      throw this.refusal ?? this.failure ?? new SowatchError("unavailable", timeout);
+      throw this.refusal.error ?? this.failure ?? new SowatchError("unavailable", timeout);
     }
     const { session, grant } = this.opened;
-    const file = this.findFile(session, grant, url);
-    if (!file || performance.now() < this.bypassEndMs) {
+    const file = urls.findFile(url);
+    if (!file) {
+      urls.checkForeignUrl(url);
+    }
+    if (!file || (performance.now() < this.bypassEndMs && this.canBypass())) {
       return undefined;
     }
+    const { offset = 0, signal } = request;
+    await encodeCheck.checkPlaylists(signal);
     const bytes = await session.reader.readFile(file, request);
+    await encodeCheck.checkBytes(
+      url,
+      file,
+      session.manifest.findTrack(file),
+      offset,
+      bytes,
+      signal,
+    );
     if (!grant.checkValidity()) {
       throw new SowatchError("interrupted", "the session has ended during the read");
     }
     if (file.tailLength > 0) {
+      this.reportActive();
+    }
+    const isEntry = urls.isEntry(url);
+    return { bytes, url: urls.formatBaseUrl(url, file), path: file.path, isEntry };
+  }
+
+  /** `active` means that no request for the title is left to the player. */
+  private reportActive(): void {
+    if (this.encodeCheck.isInDoubt) {
+      this.setState("bypassed");
+    } else if (performance.now() >= this.bypassEndMs) {
       this.setState("active");
     }
-    return { bytes, url: url === PLACEHOLDER_URL ? url + encodeURI(file.path) : url };
   }
 
-  /** Returns undefined for a URL outside the title, such as that of a key server. */
-  private findFile({ manifest }: Session, grant: Grant, url: string): TitleFile | undefined {
-    const { origin, pathname } = new URL(url);
-    for (const entryUrl of [this.url, ...(grant.descriptor.origins?.urls ?? [])]) {
-      const directory = new URL(".", entryUrl);
-      if (origin === directory.origin && pathname.startsWith(directory.pathname)) {
-        const file = manifest.findFile(decodePath(pathname.slice(directory.pathname.length)));
-        if (file) {
-          return file;
-        }
-      }
-    }
-    if (url === this.url) {
-      return manifest.files[0];
-    }
-    if (url.startsWith(PLACEHOLDER_URL)) {
-      throw new SowatchError("not_found", `the title has no file ${pathname.slice(1)}`, 404);
-    }
-    return undefined;
-  }
-
-  private readonly interruptSession = (): void => {
-    this.lifetime?.abort(new SowatchError("interrupted", "the page has been left"));
+  private readonly onPageHidden = (): void => {
+    this.pageShown = new Promise((resolve) => {
+      addEventListener("pageshow", resolve, { once: true });
+    }).then(() => {
+      this.pageShown = undefined;
+      this.startSession();
+    });
+    this.interruptSession();
   };
 
-  private readonly startSession = (): void => {
-    if (this.lifetime || this.state === "closed" || performance.now() < this.retryMs) {
+  private interruptSession(): void {
+    this.lifetime?.abort(new SowatchError("interrupted", "the page has been left"));
+  }
+
+  private startSession(): void {
+    const isBlocked = this.pageShown !== undefined || performance.now() < this.retryMs;
+    if (this.lifetime || this.state === "closed" || isBlocked) {
       return;
     }
     const lifetime = new AbortController();
@@ -173,16 +208,18 @@ export class Viewer {
     this.opening = this.openSession(lifetime).catch((error: unknown) =>
       lifetime.abort(convertError(error)),
     );
-  };
+  }
 
   private async openSession(lifetime: AbortController): Promise<void> {
     const { settings, account, recorder } = this;
     const pendingSettings = account.fetchWebSettings();
     pendingSettings.catch(() => undefined);
     const profile = await Profile.open(settings.accountUrl, lifetime);
+    lifetime.signal.throwIfAborted();
     // A refusal takes precedence over every other failure, so the grant comes first.
     const grant = await Grant.open(account, profile, lifetime, this.firstDescriptor);
-    this.refusal = undefined;
+    lifetime.signal.throwIfAborted();
+    this.refusal.applyGrant(grant);
     const webSettings = await pendingSettings;
     const missingFeature = findMissingFeature(profile, webSettings);
     if (missingFeature !== undefined && (settings.url !== undefined || !isSecureContext)) {
@@ -201,26 +238,34 @@ export class Viewer {
     lifetime.signal.throwIfAborted();
     this.opened = { session, grant };
     this.firstDescriptor ??= grant.descriptor;
-    this.setState("active");
+    this.urls.setTitle(session.manifest, grant);
+    this.bypassEndMs = 0;
+    this.reportActive();
   }
 
   private onEnded(error: SowatchError): void {
-    const wasOpen = this.opened !== undefined;
+    const { opened, refusal } = this;
     this.lifetime = this.opened = undefined;
     this.failure = error;
+    // A server's or an origin's refusal leaves the session open, and must outlast it.
+    refusal.error ??= opened?.session.refusal;
     if (error.code === "interrupted") {
       // A paused player makes no request, but its cache is still of use to peers.
-      setTimeout(() => wasOpen && this.startSession(), RETRY_DELAY_MS);
+      setTimeout(() => opened && this.startSession(), RETRY_DELAY_MS);
       return;
     }
-    this.refusal = error.code === "refused" ? error : this.refusal;
-    const canBypass = this.settings.url !== undefined && !this.refusal;
-    this.retryMs =
-      performance.now() + (canBypass ? BYPASS_MS : RETRY_DELAY_MS) * (0.5 + Math.random());
-    if (this.refusal) {
-      this.setState("refused", this.refusal);
+    const isRefused = error.code === "refused";
+    if (isRefused && error !== refusal.error) {
+      refusal.recordError(error, this.firstDescriptor?.title.id);
+    }
+    // An account service may lack a tracker's refusal for some time before it marks grants as stale.
+    const lagMs = isRefused && opened && error.status !== 401 ? MAX_CATALOGUE_LAG_MS : 0;
+    const delayMs = (this.canBypass() ? BYPASS_MS : RETRY_DELAY_MS) * (0.5 + Math.random());
+    this.retryMs = performance.now() + lagMs + delayMs;
+    if (refusal.error) {
+      this.setState("refused", refusal.error);
     } else {
-      this.setState(canBypass ? "bypassed" : "unavailable", error);
+      this.setState(this.canBypass() ? "bypassed" : "unavailable", error);
     }
   }
 
@@ -251,10 +296,11 @@ function findMissingFeature(profile: Profile, webSettings: WebSettings): string 
   return webSettings.gateway_urls.length === 0 ? "web gateway" : undefined;
 }
 
-function decodePath(path: string): string {
+function parseHttpUrl(text: string): URL | undefined {
   try {
-    return decodeURIComponent(path);
+    const url = new URL(text, document.baseURI);
+    return url.protocol.startsWith("http") ? url : undefined;
   } catch {
-    return path;
+    return undefined;
   }
 }

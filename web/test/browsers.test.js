@@ -14,6 +14,7 @@ const PLAIN_TITLES = [
   "chromium",
   "corrupt",
   "ticket",
+  "expired",
   "slots",
   "quota",
   "gateway",
@@ -154,6 +155,30 @@ describe("the package", { concurrency: TEST_CONCURRENCY }, () => {
 
     await viewer.checkPlayback(locateTitle("ticket"));
     assert.equal((await source.readRecord()).uploadedBytes, 0);
+  });
+
+  it("does not tell the holder of an expired ticket that it lacks a piece", async (test) => {
+    const expireTickets = () => {
+      const sign = crypto.subtle.sign.bind(crypto.subtle);
+      crypto.subtle.sign = (...parameters) => (window.advanceClocks(120), sign(...parameters));
+    };
+    const requestAbsentPiece = () => {
+      const { send } = RTCDataChannel.prototype;
+      RTCDataChannel.prototype.send = function (text) {
+        this.addEventListener(
+          "message",
+          ({ data }) => (window.peerStatus = JSON.parse(data).status),
+        );
+        send.call(this, text.replace(/"piece":\d+/, '"piece":9999'));
+      };
+    };
+    const { viewer } = await pairTabs(
+      () => startSource(test, { title: "expired" }, { prepare: expireTickets }),
+      () => playTitle(test, { title: "expired", slotCount: 0 }, { prepare: requestAbsentPiece }),
+      hasPeerTransfer("failed"),
+    );
+
+    assert.equal(await viewer.page.evaluate(() => window.peerStatus), 403);
   });
 
   it("runs no more uploads than its slots, also for repeated requests", async (test) => {

@@ -2,7 +2,9 @@
 const video = document.querySelector("video");
 const events = [];
 const errors = [];
+const loadErrors = [];
 const loads = [];
+let clockOffsetMs = 0;
 
 addEventListener("error", ({ message, error }) => errors.push(error?.stack ?? message));
 addEventListener("unhandledrejection", ({ reason }) =>
@@ -25,9 +27,23 @@ window.createSowatch = (options) => {
   }
 };
 
-window.playWithShaka = async () => {
-  const { sowatch, shaka } = window;
-  const player = new shaka.Player();
+window.advanceClocks = (seconds) => {
+  for (let step = 0; step < seconds / 10; step++) {
+    if (clockOffsetMs === 0) {
+      for (const clock of [Date, performance]) {
+        const readClock = clock.now.bind(clock);
+        clock.now = () => readClock() + clockOffsetMs;
+      }
+    }
+    clockOffsetMs += 10_000;
+    // This makes the grant read the clocks.
+    window.sowatch.getDiagnostics();
+  }
+};
+
+window.createShaka = async () => {
+  const player = new window.shaka.Player();
+  window.player = player;
   player.addEventListener("error", ({ detail }) => errors.push(`Shaka error ${detail.code}`));
   player
     .getNetworkingEngine()
@@ -35,16 +51,27 @@ window.playWithShaka = async () => {
       const start = Number(/\d+/.exec(headers.Range ?? "0"));
       return method === "GET" ? recordLoad(uri, start, data) : undefined;
     });
-  sowatch.attachShaka(player, shaka);
   await player.attach(video);
+};
+
+/** Uses the earlier player, if there is one. */
+window.playWithShaka = async (configuration) => {
+  await (window.player ?? window.createShaka());
+  const { sowatch, shaka, player } = window;
+  player.configure(configuration);
+  sowatch.attachShaka(player, shaka);
   await player.load(sowatch.url).catch(({ code }) => errors.push(`Shaka error ${code}`));
 };
 
 window.playWithHls = (hlsOptions) => {
-  const { sowatch } = window;
-  const hls = new Hls(hlsOptions);
-  window.hls = hls;
-  sowatch.attachHls(hls);
+  window.hls = new Hls(hlsOptions);
+  window.sowatch.attachHls(window.hls);
+  window.recordHlsLoads();
+  window.loadWithHls();
+};
+
+window.recordHlsLoads = () => {
+  const { hls } = window;
   hls.config.fLoader = class extends hls.config.loader {
     load(context, policy, callbacks) {
       const onSuccess = (response, ...rest) => {
@@ -54,7 +81,14 @@ window.playWithHls = (hlsOptions) => {
       super.load(context, policy, { ...callbacks, onSuccess });
     }
   };
+};
+
+window.loadWithHls = () => {
+  const { sowatch, hls } = window;
   hls.on(Hls.Events.ERROR, (_, { fatal, details, response }) => {
+    if (response) {
+      loadErrors.push(`${response.code} ${response.text}`);
+    }
     if (fatal) {
       errors.push(`${details} ${response?.code}`);
     }
@@ -63,12 +97,15 @@ window.playWithHls = (hlsOptions) => {
   hls.attachMedia(video);
 };
 
+window.clearLoads = () => (loads.length = 0);
+
 window.readRecord = () => ({
   seconds: video.currentTime,
   state: window.sowatch.state,
   ...window.sowatch.getStatistics(),
   events,
   errors,
+  loadErrors,
   loads,
 });
 

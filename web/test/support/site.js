@@ -7,15 +7,19 @@ const TYPES_BY_EXTENSION = { ".html": "text/html", ".js": "text/javascript" };
 
 /**
  * Serves files with CORS and ranges, as a page's site or as a CDN. The first segment of a path
- * selects one of `directoriesByName`. `/status/N/` answers everything with the status N.
+ * selects one of `directoriesByName`. `/status/N/` answers everything with the status N. A function
+ * in `handlersByName` gets such a path's requests first, and returns whether it has taken them.
  */
 export async function startSite(directoriesByName, host = "127.0.0.1") {
-  const site = { requestedPaths: [] };
+  const site = { requestedPaths: [], directoriesByName, handlersByName: {} };
   const server = createServer(async (request, response) => {
     const { pathname } = new URL(request.url, site.url);
     const [, name, ...segments] = pathname.split("/");
     site.requestedPaths.push(pathname);
     response.setHeader("Access-Control-Allow-Origin", "*");
+    if (await site.handlersByName[name]?.(request, response)) {
+      return;
+    }
     if (name === "status") {
       response.writeHead(Number(segments[0])).end();
       return;

@@ -21,8 +21,8 @@ export class Tab {
     return this.page.evaluate((each) => window.playWithHls(each), hlsOptions);
   }
 
-  playWithShaka() {
-    return this.page.evaluate(() => window.playWithShaka());
+  playWithShaka(configuration = {}) {
+    return this.page.evaluate((each) => window.playWithShaka(each), configuration);
   }
 
   seek(seconds) {
@@ -35,6 +35,15 @@ export class Tab {
       const { now } = Date;
       Date.now = () => now() + 600_000;
     });
+  }
+
+  /** Advances both clocks, in steps that the package does not take for a suspension. */
+  advanceClocks(seconds) {
+    return this.page.evaluate((each) => window.advanceClocks(each), seconds);
+  }
+
+  waitForState(state) {
+    return this.waitFor(`the state ${state}`, (record) => record.state === state);
   }
 
   async evictStorage() {

@@ -1,0 +1,262 @@
+import assert from "node:assert/strict";
+import { mkdir, readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, it } from "node:test";
+import { AccountProxy } from "./support/account-proxy.js";
+import { waitUntil } from "./support/browsers.js";
+import { encodeTitle } from "./support/cluster.js";
+import { TEST_CONCURRENCY, Testbed } from "./support/testbed.js";
+
+const testbed = new Testbed();
+const { locateTitle, formatOriginUrl, publish, openTab, startSowatch } = testbed;
+
+const formatPrerollTags = (assetUrl) =>
+  "#EXT-X-PROGRAM-DATE-TIME:2020-01-01T00:00:00Z\n" +
+  '#EXT-X-DATERANGE:ID="a",CLASS="com.apple.hls.interstitial",START-DATE="2020-01-01T00:00:00Z",' +
+  `CUE="PRE",X-ASSET-URI="${assetUrl}"\n`;
+
+before(async () => {
+  const settings = { seconds: 60, kilobitsPerSecond: 200 };
+  const encode = (title, seed, options) =>
+    encodeTitle(locateTitle(title), { ...settings, seed, options: options?.split(" ") });
+  const encodeWithKey = async () => {
+    await mkdir(locateTitle("encrypted"), { recursive: true });
+    await writeFile(join(locateTitle("encrypted"), "film.key"), "0123456789abcdef");
+    await writeFile(join(locateTitle("encrypted"), "key-info"), "film.key\nfilm.key\n");
+    await encode("encrypted", 6, "-an -hls_key_info_file key-info index.m3u8");
+  };
+  const dashOptions = "-an -f dash -seg_duration 4 manifest.mpd";
+  await testbed.start(() => [
+    encode("first", 0),
+    encode("second", 90),
+    encode("preroll", 2),
+    encode("dash", 3, dashOptions),
+    encode("formats/hls", 4, "-an -master_pl_name master.m3u8 video.m3u8"),
+    encode("formats/dash", 5, dashOptions),
+    encodeWithKey(),
+  ]);
+  const playlistPath = join(locateTitle("preroll"), "index.m3u8");
+  const tags = formatPrerollTags(formatOriginUrl("absent-preroll"));
+  const playlist = await readFile(playlistPath, "utf8");
+  await writeFile(playlistPath, playlist.replace("#EXTINF", `${tags}#EXTINF`));
+  await publish("--each", locateTitle(""));
+});
+
+after(testbed.stop);
+
+/** The site has no directory `absent…`, so a title plays from such a URL only through Sowatch. */
+async function openTitle(test, title, url) {
+  const tab = await openTab(test);
+  await startSowatch(tab, { title, url, sharing: "off" });
+  await tab.waitForState("active");
+  return tab;
+}
+
+async function checkVerifiedPlayback(tab, directory) {
+  await tab.checkPlayback(directory);
+  const { state, bypassedRequestCount } = await tab.readRecord();
+  assert.deepEqual([state, bypassedRequestCount], ["active", 0]);
+}
+
+function createSowatch(tab, options) {
+  const allOptions = { accountUrl: testbed.cluster.accountUrl, sharing: "off", ...options };
+  return tab.page.evaluate((each) => {
+    window.earlierSowatch = window.sowatch;
+    window.createSowatch(each);
+  }, allOptions);
+}
+
+describe("a player", { concurrency: TEST_CONCURRENCY }, () => {
+  const attachByCase = {
+    cmcd: () => window.sowatch.attachHls((window.hls = new Hls({ cmcd: { contentId: "a" } }))),
+    "pLoader and fLoader": () => {
+      const { loader } = Hls.DefaultConfig;
+      window.sowatch.attachHls((window.hls = new Hls({ pLoader: loader, fLoader: loader })));
+    },
+    "loaders that are set after attachHls": () => {
+      const { loader } = Hls.DefaultConfig;
+      window.sowatch.attachHls((window.hls = new Hls()));
+      Object.assign(window.hls.config, { loader, pLoader: loader, fLoader: loader });
+    },
+  };
+  for (const [name, attachPlayer] of Object.entries(attachByCase)) {
+    it(`loads through Sowatch with hls.js's ${name}`, async (test) => {
+      const tab = await openTitle(test, "first", formatOriginUrl("absent"));
+      await tab.page.evaluate(attachPlayer);
+
+      await tab.page.evaluate(() => window.loadWithHls());
+
+      assert.deepEqual((await tab.playFor(0.5)).errors, []);
+    });
+  }
+
+  it("loads an interstitial from the title through Sowatch", async (test) => {
+    const tab = await openTitle(test, "preroll", formatOriginUrl("absent-preroll"));
+
+    const outcome = await tab.page.evaluate(
+      () =>
+        new Promise((resolve) => {
+          window.playWithHls({});
+          window.hls.on(Hls.Events.INTERSTITIAL_ASSET_ERROR, resolve);
+          window.hls.on(Hls.Events.INTERSTITIAL_ASSET_PLAYER_CREATED, (_, { player }) =>
+            player.on(Hls.Events.FRAG_LOADED, resolve),
+          );
+        }),
+    );
+
+    assert.equal(outcome, "hlsFragLoaded");
+  });
+
+  it("needs no retry in Shaka Player, also with CMCD", async (test) => {
+    const tab = await openTitle(test, "dash");
+    const retries = { retryParameters: { maxAttempts: 1 } };
+
+    await tab.playWithShaka({
+      cmcd: { enabled: true, contentId: "a" },
+      manifest: retries,
+      streaming: retries,
+    });
+
+    await checkVerifiedPlayback(tab, locateTitle("dash"));
+  });
+
+  it("loads through Sowatch whatever Shaka's request filters do", async (test) => {
+    const tab = await openTitle(test, "dash", formatOriginUrl("absent", "manifest.mpd"));
+
+    await tab.page.evaluate(async () => {
+      await window.createShaka();
+      const { sowatch, player, shaka } = window;
+      const engine = player.getNetworkingEngine();
+      sowatch.attachShaka(player, shaka);
+      engine.clearAllRequestFilters();
+      window.filteredUrls = [];
+      engine.registerRequestFilter((_, request) => {
+        window.filteredUrls.push(...request.uris);
+        request.uris = [`${location.origin}/status/404`];
+      });
+      await player.load(sowatch.url);
+    });
+
+    await checkVerifiedPlayback(tab, locateTitle("dash"));
+    for (const url of await tab.page.evaluate(() => window.filteredUrls)) {
+      assert.ok(url.startsWith(formatOriginUrl("absent", "")), url);
+    }
+  });
+
+  it("gets the title's key in Shaka Player", async (test) => {
+    const tab = await openTitle(test, "encrypted");
+
+    await tab.playWithShaka();
+
+    await checkVerifiedPlayback(tab, locateTitle("encrypted"));
+  });
+
+  for (const [file, format] of [
+    ["hls/master.m3u8", "hls"],
+    ["dash/manifest.mpd", "dash"],
+    ["renamed.mpd", "dash"],
+    ["play?id=1", "hls"],
+  ]) {
+    it(`gets the ${format} directory of a title with two formats for ${file}`, async (test) => {
+      const tab = await openTitle(test, "formats", formatOriginUrl("absent", file));
+
+      await tab.playWithShaka();
+
+      const { errors, loads, bypassedRequestCount } = await tab.playFor(0.5);
+      assert.deepEqual([errors, bypassedRequestCount], [[], 0]);
+      assert.match(loads.at(-1).url, format === "hls" ? /\.(ts|m3u8)$/ : /\.m4s$/);
+    });
+  }
+
+  it("is bypassed for a format that the title lacks", async (test) => {
+    const tab = await openTitle(test, "first", formatOriginUrl("dash", "manifest.mpd"));
+
+    await tab.playWithShaka();
+
+    await tab.checkPlayback(locateTitle("dash"));
+    assert.equal((await tab.readRecord()).state, "bypassed");
+  });
+
+  for (const isClosed of [false, true]) {
+    const earlier = isClosed ? "a closed" : "an open";
+    it(`plays the next title in Shaka Player after ${earlier} instance`, async (test) => {
+      const tab = await openTitle(test, "first");
+      await tab.playWithShaka();
+      await tab.checkPlayback(locateTitle("first"));
+      await tab.page.evaluate(async (each) => {
+        await window.player.unload();
+        window.clearLoads();
+        return each && window.sowatch.close();
+      }, isClosed);
+
+      await createSowatch(tab, { title: "second" });
+      await tab.playWithShaka();
+
+      await checkVerifiedPlayback(tab, locateTitle("second"));
+    });
+  }
+
+  it("keeps its title while the next one's instance is already attached", async (test) => {
+    const tab = await openTitle(test, "first");
+    await tab.playWithHls();
+    await tab.playFor(0.5);
+
+    await createSowatch(tab, { title: "second" });
+    await tab.waitForState("active");
+    await tab.page.evaluate(() => {
+      window.sowatch.attachHls(window.hls);
+      window.recordHlsLoads();
+    });
+    await tab.seek(40);
+
+    await tab.checkPlayback(locateTitle("first"));
+  });
+
+  it("loads another URL by itself after the instance is closed", async (test) => {
+    const tab = await openTitle(test, "first");
+    await tab.playWithShaka();
+    await tab.playFor(0.5);
+
+    await tab.page.evaluate(async (url) => {
+      await window.player.unload();
+      window.sowatch.close();
+      window.clearLoads();
+      await window.player.load(url);
+    }, formatOriginUrl("second"));
+
+    await tab.checkPlayback(locateTitle("second"));
+  });
+
+  for (const [directory, state] of [
+    ["first", "active"],
+    ["second", "bypassed"],
+  ]) {
+    it(`is ${state} after a bypassed start with the ${directory} encode`, async (test) => {
+      const account = new AccountProxy(testbed);
+      const tab = await openTab(test);
+      let endOutage;
+      const outage = new Promise((resolve) => (endOutage = resolve));
+      account.findAnswer = () => outage;
+      const url = formatOriginUrl(directory);
+      await startSowatch(tab, { title: "first", url, accountUrl: account.url, sharing: "off" });
+      await tab.playWithHls({ maxMaxBufferLength: 8 });
+      await tab.waitFor("a segment from url", ({ loads }) => loads.length > 0);
+
+      endOutage();
+      await tab.waitFor("the join", ({ listEvents }) => listEvents("join").length > 0);
+      await tab.seek(50);
+
+      await tab.checkPlayback(locateTitle(directory));
+      assert.equal((await tab.readRecord()).state, state);
+    });
+  }
+
+  it("names its error on the page of cluster up", async (test) => {
+    const { page } = await openTab(test);
+
+    await page.goto(`${testbed.cluster.pageUrl}?title=dash`, { timeout: 0 });
+
+    const readStatus = () => page.$eval("#status", (status) => status.textContent);
+    await waitUntil("the error", async () => /only HLS/.test(await readStatus()), readStatus);
+  });
+});
