@@ -339,7 +339,14 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/catalogue/polls:
     post:
-      summary: One page of the changes since a follower's position, or of a snapshot. The position confirms the withdrawals before it.
+      summary: One page of the changes since a follower's position, or of a snapshot. A server's credential needs the follower_id server-ID, which an account service's cannot use.
+      parameters:
+        - name: Sowatch-Follower-State
+          in: header
+          description: >-
+            JSON with the stored position and revocation_version, which it confirms; without it, the poll's position does.
+            An account service adds a random instance_id, and at first the previous_instance_ids that it replaces.
+          schema: {type: string}
       x-access: account
       requestBody:
         required: true
@@ -399,10 +406,11 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/catalogue/unconfirmed:
     get:
-      summary: The servers and account services that have not confirmed a withdrawal.
+      summary: The servers and account services that have not confirmed a withdrawal or revocation.
       parameters:
         - {name: allow_stale, in: query, description: Answer without a quorum., schema: {type: boolean}}
         - {name: name, in: query, description: Only the withdrawal of this title., schema: {type: string}}
+        - {name: revocation_sequence, in: query, description: Only the write of the revocations with this sequence., schema: {type: integer}}
       responses:
         '200':
           description: OK
@@ -492,6 +500,18 @@ paths:
         '200':
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/RevocationStatus'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/revocations/states:
+    get:
+      summary: A title state page of the revocations, as in docs/protocol.md. The bearer token is that of /v1/catalogue/unavailable-ids.
+      parameters:
+        - {name: after_revision, in: query, schema: {type: integer}}
+        - {name: after_title_id, in: query, schema: {type: integer}}
+      x-access: public
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/TitleStatePage'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/revocations/subjects/{subject}:
     put:
@@ -1248,6 +1268,21 @@ components:
         follower_id: {type: string}
         last_poll_epoch_second: {type: integer, description: Up to an hour early. 0 if it has never polled.}
         names: {type: array, items: {type: string}, description: The latest 10 titles that it may still deliver.}
+        lacks_revocation: {type: boolean}
+        address: {type: [string, 'null'], description: From which an account service polls.}
+    TitleStatePage:
+      type: object
+      properties:
+        next_query:
+          type: object
+          properties: {id: {type: integer}, after_revision: {type: integer}, after_title_id: {type: integer}}
+        is_last: {type: boolean}
+        is_stale: {type: boolean}
+        states:
+          type: array
+          items:
+            type: object
+            properties: {title_id: {type: integer}, version: {type: integer}, is_available: {type: boolean}}
     CatalogueStatus:
       type: object
       properties:

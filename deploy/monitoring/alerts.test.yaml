@@ -19,6 +19,7 @@ tests:
     input_series:
       - {series: 'sowatch_tracker_diverged_titles{instance="a"}', values: 0x2 3x7}
       - {series: 'sowatch_tracker_unconfirmed_followers{instance="a"}', values: 0 9 0 0 0 1x5}
+      - {series: 'sowatch_tracker_unconfirmed_followers{instance="cut-off"}', values: 0x10}
     alert_rule_test:
       - {eval_time: 2m, alertname: SowatchCatalogueDiverged}
       - eval_time: 3m
@@ -31,7 +32,7 @@ tests:
         alertname: SowatchWithdrawalUnconfirmed
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: 'Followers that may still deliver a withdrawn title: 1. `sowatch status` names them.'}
+            exp_annotations: {summary: 'Followers that may still deliver a withdrawn title or serve a revoked user: 1. `sowatch status` names them.'}
   - name: a shard without a leader, and then without any replica
     interval: 1m
     input_series:

@@ -63,11 +63,11 @@ groups:
         annotations:
           summary: "Titles with writes that the trackers lack: {{ $value }}. Run `sowatch catalogue diff`."
       - alert: SowatchWithdrawalUnconfirmed
-        expr: min(sowatch_tracker_unconfirmed_followers) > 0
+        expr: max(sowatch_tracker_unconfirmed_followers) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Followers that may still deliver a withdrawn title: {{ $value }}. `sowatch status` names them."
+          summary: "Followers that may still deliver a withdrawn title or serve a revoked user: {{ $value }}. `sowatch status` names them."
       - alert: SowatchFrequentElections
         expr: max by (group) (delta(sowatch_tracker_group_term[10m])) > 5
         labels: {severity: warning}

@@ -6,8 +6,8 @@ Found by a model testing the login. After a firewall dropped one HTTP/2 connecti
 
 **Cause.** A timeout cancels only its stream, so every retry used the same pooled connection.
 
-**Fix.** Each fetch has its own client and connection.
+**Fix.** A client whose request has failed is discarded. If it had been used before, the fetch is repeated at once on a new one, and only that result counts.
 
-**Cost.** One TLS handshake for each fetch, normally one a minute.
+**Cost.** A provider that goes silent is noticed after 10 s instead of 5.
 
-**Tests.** `JwksTest.eachFetchOpensAConnection`, `access/dead_jwks_connection_is_reused`.
+**Tests.** `JwksTest.silentConnectionIsNoOutage`, `access/dead_jwks_connection_is_reused`.

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sowatch.admin.TrackerConnections.Target;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.IdleWatchdog;
+import com.sowatch.protocol.TitleStatePage;
+import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.io.Json;
 import com.sowatch.protocol.io.ServiceRequests;
@@ -155,6 +157,13 @@ public final class AdminClient implements AutoCloseable {
   /** Returns what has changed since {@code position}, or a snapshot. */
   public CatalogueUpdate pollCatalogue(String followerId, @Nullable CataloguePosition position)
       throws IOException {
+    return pollCatalogue(followerId, position, new FollowerState(position, "", null, null));
+  }
+
+  /** As {@link #pollCatalogue(String, CataloguePosition)}, and confirms only {@code state}. */
+  public CatalogueUpdate pollCatalogue(
+      String followerId, @Nullable CataloguePosition position, FollowerState state)
+      throws IOException {
     List<CatalogueUpdate> pages = new ArrayList<>();
     do {
       var poll =
@@ -165,6 +174,8 @@ public final class AdminClient implements AutoCloseable {
               sendRequest(
                   "/v1/catalogue/polls",
                   createJsonRequest("POST", poll)
+                      .andThen(
+                          request -> request.setHeader(FollowerState.HEADER, Json.toText(state)))
                       .andThen(request -> request.timeout(READ_TIMEOUT))),
               CatalogueUpdate.class));
     } while (pages.getLast().cursor() != null);
@@ -206,9 +217,22 @@ public final class AdminClient implements AutoCloseable {
         withdrawn.stream()
             .map(record -> record.getId() + "." + record.version())
             .collect(Collectors.joining(",", "/v1/catalogue/unavailable-ids?withdrawn=", ""));
+    return Set.of(fetchWithPass(path, accessPass, Integer[].class));
+  }
+
+  /** Returns changes of the revocations. {@code accessPass} takes the credential's place. */
+  public TitleStatePage fetchSubjectStates(String accessPass, TitleStateQuery query)
+      throws IOException {
+    String path =
+        "/v1/revocations/states?after_revision=%s&after_title_id=%s"
+            .formatted(query.afterRevision(), query.afterTitleId());
+    return fetchWithPass(path, accessPass, TitleStatePage.class);
+  }
+
+  private <T> T fetchWithPass(String path, String accessPass, Class<T> type) throws IOException {
     Consumer<HttpRequest.Builder> customizer =
         request -> request.setHeader("Authorization", "Bearer " + accessPass).timeout(READ_TIMEOUT);
-    return Set.of(readJson(sendRequest(path, customizer), Integer[].class));
+    return readJson(sendRequest(path, customizer), type);
   }
 
   /** Tells a tracker that the caller has hashed these titles, so their predecessors may expire. */

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A follower's request for one page of the catalogue.
  *
- * @param position of the follower's copy, whose withdrawals it thereby confirms; null for a
- *     snapshot
+ * @param position of the follower's copy, or null for a snapshot. Without a {@link FollowerState},
+ *     it confirms the copy's withdrawals
  * @param cursor from the previous page
  */
 public record CataloguePoll(

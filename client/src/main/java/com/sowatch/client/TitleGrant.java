@@ -69,11 +69,14 @@ final class TitleGrant extends RenewalTask {
   /** The account service's refusal, until a renewal succeeds. */
   private volatile @Nullable AccessRefusedException refusal;
 
-  /** Whether a tracker's refusal of the subject binds, whatever the account service says. */
+  /** Whether a tracker's refusal of the subject binds. */
   private volatile boolean isRevoked;
 
   /** When it does, unless a tracker accepts the viewer first or its peer id changes. */
   private long revocationMs = Long.MAX_VALUE;
+
+  /** A descriptor with a higher revocation version proves the undo. */
+  private long refusedVersion;
 
   private Runnable descriptorListener = () -> {};
   private Runnable denialListener = () -> {};
@@ -200,7 +203,7 @@ final class TitleGrant extends RenewalTask {
       recordWithdrawal();
     } else if (reason == RefusalReason.NOT_GRANTED) {
       if (Objects.requireNonNull(reply.refusal()).marksRevocation() && !reply.isCatalogueStale()) {
-        revocationMs = Math.min(revocationMs, nowMs + REVOCATION_DELAY_MS);
+        recordRevocation(reply.refusal().stamp().timeMs(), nowMs);
       }
       requestRenewal();
     } else if (reason != RefusalReason.NOT_LEADER
@@ -213,6 +216,13 @@ final class TitleGrant extends RenewalTask {
       staleWithdrawalMs = Long.MAX_VALUE;
       clearRevocation();
     }
+  }
+
+  /** A restore repeats versions, so a descriptor from before the refusal must not overrule it. */
+  private void recordRevocation(long version, long nowMs) {
+    revocationMs = Math.min(revocationMs, nowMs + REVOCATION_DELAY_MS);
+    refusedVersion =
+        version == 0 ? Long.MAX_VALUE : Math.max(version, descriptor.revocationVersion());
   }
 
   private void clearRevocation() {
@@ -450,7 +460,8 @@ final class TitleGrant extends RenewalTask {
     }
     synchronized (this) {
       AccessPass renewedPass = parsePass(renewed);
-      if (renewedPass.viewerId() != pass.viewerId()) {
+      if (renewedPass.viewerId() != pass.viewerId()
+          || renewed.revocationVersion() > refusedVersion) {
         clearRevocation();
       }
       pass = renewedPass;

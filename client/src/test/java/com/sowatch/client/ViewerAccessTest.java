@@ -133,6 +133,23 @@ class ViewerAccessTest extends ViewerFixture {
   }
 
   @Test
+  void onlyADescriptorOfLaterRevocationsEndsATrackersRevocation() throws Exception {
+    startServer(Behavior.HONEST);
+    TitleGrant grant = startViewer().openTitle("title").getGrant();
+    grant.recordReply(createReply(Refusal.createRevocation(2_000, 5)));
+    suspendedMs.addAndGet(16_000);
+    await().until(grant::isDenied);
+
+    revocationVersion = 5;
+    grant.renew();
+    assertThat(grant.isDenied()).isTrue();
+
+    revocationVersion = 6;
+    grant.renew();
+    assertThat(grant.isDenied()).isFalse();
+  }
+
+  @Test
   void currentTrackerOverrulesTheWithdrawalOfAStaleOne() throws Exception {
     OpenTitle title = openWithStaleWithdrawal();
 

@@ -82,6 +82,7 @@ abstract class ViewerFixture implements AccountClient, ViewerListener {
   volatile boolean isWithdrawn;
   volatile boolean isAccountStale;
   volatile long stateVersion;
+  volatile long revocationVersion;
   volatile int serverStatus = 404;
   volatile long serverVersion;
   volatile long serverAgeSeconds = 1_000;
@@ -134,7 +135,10 @@ abstract class ViewerFixture implements AccountClient, ViewerListener {
             .deriveAccessKeys()
             .issuePass(credential.token().peerId(), 5, credential.token().getExpiry()),
         0,
-        stateVersion);
+        stateVersion,
+        null,
+        null,
+        revocationVersion);
   }
 
   @Override

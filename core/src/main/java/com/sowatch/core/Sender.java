@@ -19,6 +19,11 @@ public interface Sender {
     return getPeerId();
   }
 
+  /** As {@link #getTicketSubject}, for a source that is a server. */
+  default long getServerTicketSubject() {
+    return getTicketSubject();
+  }
+
   /** Returns the address that the token attests, or else the datagram's. The port is ignored. */
   Endpoint getAddress();
 

@@ -26,9 +26,18 @@ public record Refusal(RefusalReason reason, int retryAfterMs, Stamp stamp) {
         RefusalReason.TITLE_WITHDRAWN, retryAfterMs, new Stamp(0, ageMs, stateVersion));
   }
 
-  /** Refuses a revoked subject. A client that ignores the stamp asks the account service. */
+  /** As {@link #createRevocation(int, long)}, with a version that no descriptor overrules. */
   public static Refusal createRevocation(int retryAfterMs) {
-    return new Refusal(RefusalReason.NOT_GRANTED, retryAfterMs, new Stamp(0, 0, REVOCATION_COOKIE));
+    return createRevocation(retryAfterMs, 0);
+  }
+
+  /**
+   * Refuses a subject that is revoked as of the revocations' {@code version}. A client that ignores
+   * the stamp asks the account service.
+   */
+  public static Refusal createRevocation(int retryAfterMs, long version) {
+    return new Refusal(
+        RefusalReason.NOT_GRANTED, retryAfterMs, new Stamp(0, version, REVOCATION_COOKIE));
   }
 
   /** Not named like a getter, which the JSON form would include. */

@@ -78,6 +78,7 @@ public final class ContentServer implements AutoCloseable {
   private final TitleReadPool readPool;
   private final TitleReadPool verifier;
   private final CatalogueFollower catalogue;
+  private final RevocationFollower revocations;
   private final TitleReport report;
   private final WithdrawalFallback withdrawalFallback;
   private final UploadAdmission admission;
@@ -113,8 +114,10 @@ public final class ContentServer implements AutoCloseable {
     long serverId = credential.readValue().token().peerId();
     Path catalogueFile = CatalogueFile.resolvePath(config.contentDirectory(), serverId);
     catalogue = resources.push(new CatalogueFollower(admin, "server-" + serverId, catalogueFile));
-    admission.setRevokedSubjects(
-        resources.push(RevocationFollower.start(admin, catalogueFile))::getSubjects);
+    revocations = resources.push(RevocationFollower.start(admin, catalogueFile));
+    admission.setRevokedSubjects(revocations::getSubjects);
+    admission.setSubjectStates(revocations::getSubjectStates);
+    catalogue.confirmRevocations(revocations);
     catalogue.startPolling(FIRST_POLL_TIMEOUT);
     content = new ContentDirectory(config.contentDirectory(), verifier, this::findDigest);
     scanner = resources.push(new ContentScanner(content));
@@ -134,6 +137,7 @@ public final class ContentServer implements AutoCloseable {
     runStep(
         "learn of withdrawals before serving",
         () -> withdrawalFallback.runStartSteps(session::sendQuery));
+    awaitRevocations();
     identity = loadIdentity();
     var tls =
         new ServerTls(
@@ -229,10 +233,20 @@ public final class ContentServer implements AutoCloseable {
     Path directory = Files.isWritable(stateDirectory) ? stateDirectory : config.contentDirectory();
     return new WithdrawalFallback(
         catalogue,
+        revocations,
         this::findRecord,
         admin,
         accessKeys::readValue,
         directory.resolve(".withdrawals-" + serverId + ".gz"));
+  }
+
+  /** Servers have to serve through an outage, so the wait is bounded. */
+  private void awaitRevocations() {
+    try {
+      var _ = revocations.awaitFirstUpdate();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private SourceIdentity loadIdentity() throws IOException {

@@ -11,6 +11,7 @@ import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.server.catalogue.RevocationFollower;
 import com.sowatch.server.catalogue.StoredCopy;
 import com.sowatch.source.http.TitleStatus;
 import com.sowatch.source.runtime.MonotonicClock;
@@ -34,13 +35,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Learns of withdrawals while a server cannot poll the catalogue. If its credential is rejected, it
- * presents an access pass to the admin API. If that API is silent or stale, it asks a datagram port
- * for a page of changed titles in each step. One thread runs the steps; the other methods are
- * thread-safe.
+ * Learns of withdrawals and revocations while a server cannot poll for them. If its credential is
+ * rejected, it presents an access pass to the admin API. If that API is silent or stale, it asks a
+ * datagram port for a page of changes in each step. One thread runs the steps; the other methods
+ * are thread-safe.
  */
 final class WithdrawalFallback implements AutoCloseable {
-  /** 3,000 servers then add at most 15,000 datagrams a second to the trackers' load. */
+  /** 3,000 servers then add about 18,000 datagrams a second to the trackers' load. */
   static final Duration STEP_INTERVAL = Duration.ofMillis(200);
 
   private static final int STEPS_PER_FETCH = 20;
@@ -66,6 +67,7 @@ final class WithdrawalFallback implements AutoCloseable {
       Map<Integer, List<Endpoint>> trackersByShardId) {}
 
   private final CatalogueFollower catalogue;
+  private final RevocationFollower revocations;
   private final IntFunction<@Nullable TitleRecord> records;
   private final AdminClient admin;
   private final Supplier<AccessKeys> accessKeys;
@@ -79,6 +81,8 @@ final class WithdrawalFallback implements AutoCloseable {
   private volatile Set<TitleRecord> undoneRecords = Set.of();
   private volatile TitleStateQuery latestQuery;
   private volatile TitleStateQuery scanQuery = FIRST_SCAN_QUERY;
+  private volatile TitleStateQuery subjectQuery;
+  private volatile boolean hasSubjectBacklog = true;
   private volatile long currentAnswerMs = Long.MIN_VALUE;
   private Content storedContent;
   private long stepCount;
@@ -86,11 +90,13 @@ final class WithdrawalFallback implements AutoCloseable {
   /** {@code records} gives the effective record of the title that this server has under an id. */
   WithdrawalFallback(
       CatalogueFollower catalogue,
+      RevocationFollower revocations,
       IntFunction<@Nullable TitleRecord> records,
       AdminClient admin,
       Supplier<AccessKeys> accessKeys,
       Path path) {
     this.catalogue = catalogue;
+    this.revocations = revocations;
     this.records = records;
     this.admin = admin;
     this.accessKeys = accessKeys;
@@ -101,6 +107,7 @@ final class WithdrawalFallback implements AutoCloseable {
     storedContent.states.forEach(state -> statesById.put(state.titleId(), state));
     trackersByShardId.putAll(storedContent.trackersByShardId);
     latestQuery = new TitleStateQuery(LATEST_QUERY_ID, catalogue.getCopy().getSequence(), 0);
+    subjectQuery = createSubjectQuery(revocations);
   }
 
   /** Returns whether a requested title is known to be withdrawn or deleted. */
@@ -152,6 +159,10 @@ final class WithdrawalFallback implements AutoCloseable {
 
   /** Call from one thread. Versions order the states, so a stale tracker's page does no harm. */
   void recordPage(TitleStatePage page) {
+    if (page.nextQuery().id() == TitleStateQuery.SUBJECTS_ID) {
+      recordSubjectPage(page);
+      return;
+    }
     for (TitleState state : page.states()) {
       if (state.isAvailable() && !page.isStale()) {
         unavailableIds.remove(state.titleId());
@@ -173,10 +184,23 @@ final class WithdrawalFallback implements AutoCloseable {
     }
   }
 
+  private void recordSubjectPage(TitleStatePage page) {
+    // A tracker of release 0.4.0 answers every query with titles.
+    if (page.states().stream().anyMatch(state -> state.titleId() >= 0)) {
+      hasSubjectBacklog = false;
+      return;
+    }
+    revocations.applyStates(page.states(), !page.isStale());
+    subjectQuery = selectQuery(subjectQuery, page);
+    hasSubjectBacklog = !page.isLast();
+  }
+
   /** Runs steps for up to a second, until a current tracker has answered. Call before serving. */
   void runStartSteps(BiConsumer<Endpoint, TitleStateQuery> querySender) throws IOException {
     runStep(querySender);
-    while (stepCount < START_STEP_COUNT && !hasCurrentAnswer() && !trackersByShardId.isEmpty()) {
+    while (stepCount < START_STEP_COUNT
+        && (!hasCurrentAnswer() || (hasSubjectBacklog && !revocations.isCurrent()))
+        && !trackersByShardId.isEmpty()) {
       LockSupport.parkNanos(START_STEP_INTERVAL.toNanos());
       runStep(querySender);
     }
@@ -192,15 +216,17 @@ final class WithdrawalFallback implements AutoCloseable {
       latestQuery = new TitleStateQuery(LATEST_QUERY_ID, catalogue.getCopy().getSequence(), 0);
       currentAnswerMs = MonotonicClock.readMs();
     } else {
-      List<Endpoint> trackers = trackersByShardId.values().stream().flatMap(List::stream).toList();
-      if (!trackers.isEmpty()) {
-        querySender.accept(
-            trackers.get(ThreadLocalRandom.current().nextInt(trackers.size())),
-            stepCount % STEPS_PER_SCAN_PAGE == 0 ? scanQuery : latestQuery);
-      }
-      if (catalogue.isCredentialRejected() && stepCount % STEPS_PER_FETCH == 1) {
-        fetchUnavailableIds();
-      }
+      sendQuery(querySender, stepCount % STEPS_PER_SCAN_PAGE == 0 ? scanQuery : latestQuery);
+    }
+    if (revocations.isCurrent()) {
+      subjectQuery = createSubjectQuery(revocations);
+      hasSubjectBacklog = false;
+    } else if (hasSubjectBacklog || stepCount % STEPS_PER_SCAN_PAGE == 1) {
+      sendQuery(querySender, subjectQuery);
+    }
+    if (catalogue.isCredentialRejected() && stepCount % STEPS_PER_FETCH == 1) {
+      fetchUnavailableIds();
+      fetchSubjectStates();
     }
     var content =
         new Content(
@@ -217,6 +243,30 @@ final class WithdrawalFallback implements AutoCloseable {
   @Override
   public void close() {
     file.flushContent();
+  }
+
+  private void sendQuery(BiConsumer<Endpoint, TitleStateQuery> querySender, TitleStateQuery query) {
+    List<Endpoint> trackers = trackersByShardId.values().stream().flatMap(List::stream).toList();
+    if (!trackers.isEmpty()) {
+      querySender.accept(trackers.get(ThreadLocalRandom.current().nextInt(trackers.size())), query);
+    }
+  }
+
+  private static TitleStateQuery createSubjectQuery(RevocationFollower revocations) {
+    return new TitleStateQuery(
+        TitleStateQuery.SUBJECTS_ID, revocations.getPolledSequence(), Integer.MIN_VALUE);
+  }
+
+  private void fetchSubjectStates() throws IOException {
+    TitleStatePage page;
+    do {
+      page = admin.fetchSubjectStates(issuePass(), subjectQuery);
+      recordSubjectPage(page);
+    } while (!page.isLast());
+  }
+
+  private String issuePass() {
+    return accessKeys.get().issuePass(0, 0, admin.getClock().instant().plusSeconds(600));
   }
 
   /** Only a current tracker can move a position back, as after a rollback. */
@@ -243,8 +293,7 @@ final class WithdrawalFallback implements AutoCloseable {
             .sorted(Comparator.comparingLong(TitleRecord::version).reversed())
             .limit(MAX_KNOWN_RECORD_COUNT)
             .toList();
-    String pass = accessKeys.get().issuePass(0, 0, admin.getClock().instant().plusSeconds(600));
-    Set<Integer> titleIds = admin.fetchUnavailableIds(pass, withdrawn);
+    Set<Integer> titleIds = admin.fetchUnavailableIds(issuePass(), withdrawn);
     unavailableIds.addAll(titleIds);
     unavailableIds.retainAll(titleIds);
     statesById

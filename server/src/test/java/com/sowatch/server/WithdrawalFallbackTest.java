@@ -14,6 +14,7 @@ import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.server.catalogue.RevocationFollower;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.runtime.CloseStack;
@@ -186,6 +187,7 @@ class WithdrawalFallbackTest {
     return resources.push(
         new WithdrawalFallback(
             catalogue,
+            resources.push(RevocationFollower.start(tracker.client, null)),
             titleId -> catalogue.getEffectiveRecords().findRecord(titleId),
             tracker.client,
             KeyRing.generate()::deriveAccessKeys,

@@ -1,19 +1,24 @@
 package com.sowatch.cli.tracker;
 
 import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.CatalogueStatus.UnconfirmedFollower;
 import com.sowatch.admin.Revocation;
 import com.sowatch.admin.RevocationStatus;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Revokes the subjects of login tokens. */
 @Command(name = "subject", description = "Revoke a signed-in user, or list the revoked ones.")
@@ -46,8 +51,8 @@ public final class SubjectCommand {
               defaultValue = "10",
               paramLabel = "SECONDS",
               description =
-                  "How long to wait until a server or an account service has stored it. Default:"
-                      + " 10.")
+                  "How long to wait until every server and account service has stored it."
+                      + " Default: 10.")
           int waitSeconds,
       @Mixin PolicyCommand.LeverOptions options)
       throws IOException, InterruptedException {
@@ -60,19 +65,50 @@ public final class SubjectCommand {
               PATH + "/subjects/" + AdminClient.encodeText(subject),
               Map.of(),
               RevocationStatus.class);
-      boolean isStored =
-          options.isUndo
-              || awaitStorage(client, status.sequence(), Duration.ofSeconds(waitSeconds));
-      options.output.printResult(
-          status,
-          "Subject \"%s\" is %srevoked."
-              .formatted(subject, status.subjects().contains(subject) ? "" : "not "));
-      if (!isStored) {
-        options.output.printWarning(
-            "no server or account service has confirmed storing the revocation, so a restore from"
-                + " an earlier backup could lose it");
+      if (options.isUndo) {
+        options.output.printResult(status, describeSubject(status, subject) + ".");
+      } else {
+        reportRevocation(client, status, subject, Duration.ofSeconds(waitSeconds), options.output);
       }
     }
+  }
+
+  private static void reportRevocation(
+      AdminClient client,
+      RevocationStatus status,
+      String subject,
+      Duration timeout,
+      OutputOptions output)
+      throws InterruptedException {
+    long startNs = System.nanoTime();
+    boolean isStored = awaitStorage(client, status.sequence(), timeout);
+    ObjectNode result = Json.MAPPER.valueToTree(status);
+    result.put("is_stored", isStored);
+    List<String> warnings = new ArrayList<>();
+    if (!isStored) {
+      warnings.add(
+          "no server or account service has confirmed storing the revocation, so a restore from"
+              + " an earlier backup could lose it");
+    }
+    try {
+      List<UnconfirmedFollower> followers =
+          UnconfirmedFollowers.awaitRevocation(
+              client, status.sequence(), timeout.minusNanos(System.nanoTime() - startNs));
+      result.set("unconfirmed_followers", Json.MAPPER.valueToTree(followers));
+      followers.stream().map(UnconfirmedFollowers::describeFollower).forEach(warnings::add);
+    } catch (IOException e) {
+      warnings.add("the revocation's confirmations are unknown: " + e.getMessage());
+    }
+    output.printResult(
+        result,
+        describeSubject(status, subject)
+            + (isStored ? "." : " on the trackers, and no other copy is confirmed."));
+    warnings.forEach(output::printWarning);
+  }
+
+  private static String describeSubject(RevocationStatus status, String subject) {
+    return "Subject \"%s\" is %srevoked"
+        .formatted(subject, status.subjects().contains(subject) ? "" : "not ");
   }
 
   private static boolean awaitStorage(AdminClient client, long sequence, Duration timeout)

@@ -5,9 +5,10 @@ import com.sowatch.admin.CatalogueStatus.UnconfirmedFollower;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 
-/** The servers and account services that may still deliver a withdrawn title. */
+/** The servers and account services that may not enforce a withdrawal or a revocation. */
 final class UnconfirmedFollowers {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -16,8 +17,20 @@ final class UnconfirmedFollowers {
   /** Returns those that have not confirmed the withdrawal of {@code name} by the timeout. */
   static List<UnconfirmedFollower> awaitConfirmations(
       AdminClient client, String name, Duration timeout) throws IOException, InterruptedException {
+    return pollFollowers(client, "name=" + AdminClient.encodeText(name), timeout);
+  }
+
+  /** Returns those that have not confirmed the revocation with this sequence by the timeout. */
+  static List<UnconfirmedFollower> awaitRevocation(
+      AdminClient client, long sequence, Duration timeout)
+      throws IOException, InterruptedException {
+    return pollFollowers(client, "revocation_sequence=" + sequence, timeout);
+  }
+
+  private static List<UnconfirmedFollower> pollFollowers(
+      AdminClient client, String query, Duration timeout) throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
-    String path = "/v1/catalogue/unconfirmed?name=" + AdminClient.encodeText(name);
+    String path = "/v1/catalogue/unconfirmed?" + query;
     while (true) {
       var followers = List.of(client.getJson(path, UnconfirmedFollower[].class));
       if (followers.isEmpty() || System.nanoTime() - deadlineNs >= 0) {
@@ -28,12 +41,20 @@ final class UnconfirmedFollowers {
   }
 
   static String describeFollower(UnconfirmedFollower follower) {
-    return "%s has not confirmed the withdrawal of \"%s\", and may still deliver (%s)"
+    List<String> writes = new ArrayList<>();
+    if (!follower.names().isEmpty()) {
+      writes.add("the withdrawal of \"" + String.join("\", \"", follower.names()) + "\"");
+    }
+    if (Boolean.TRUE.equals(follower.lacksRevocation())) {
+      writes.add("the latest revocation");
+    }
+    return "%s has not confirmed %s, and may still deliver (%s%s)"
         .formatted(
             follower.followerId(),
-            String.join("\", \"", follower.names()),
+            String.join(" or ", writes),
             follower.lastPollEpochSecond() == 0
                 ? "it has never polled the catalogue"
-                : "last recorded poll " + Instant.ofEpochSecond(follower.lastPollEpochSecond()));
+                : "last recorded poll " + Instant.ofEpochSecond(follower.lastPollEpochSecond()),
+            follower.address() == null ? "" : " from " + follower.address());
   }
 }

@@ -36,6 +36,9 @@ final class IdentityProvider implements AutoCloseable {
   /** The client's port of each request. */
   final List<Integer> clientPorts = new CopyOnWriteArrayList<>();
 
+  /** Requests from these ports get no response. */
+  volatile List<Integer> silentPorts = List.of();
+
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
@@ -44,6 +47,9 @@ final class IdentityProvider implements AutoCloseable {
         "/jwks",
         exchange -> {
           clientPorts.add(exchange.getRemoteAddress().getPort());
+          if (silentPorts.contains(exchange.getRemoteAddress().getPort())) {
+            return;
+          }
           exchange.sendResponseHeaders(isDown ? downStatus : 200, 0);
           String body = document == null ? new JWKSet(publishedKeys).toString() : document;
           exchange.getResponseBody().write(body.getBytes(UTF_8));

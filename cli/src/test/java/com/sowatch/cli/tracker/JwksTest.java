@@ -14,6 +14,7 @@ import com.sowatch.client.AccessRefusedException;
 import com.sowatch.protocol.auth.Credential;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -47,6 +48,7 @@ class JwksTest {
   void resetProvider() throws IOException {
     provider.isDown = false;
     provider.document = null;
+    provider.silentPorts = List.of();
     fixture.stopAccountService();
     provider.clientPorts.clear();
     fixture.startAccountService();
@@ -95,11 +97,12 @@ class JwksTest {
   }
 
   @Test
-  void eachFetchOpensAConnection() throws Exception {
+  void silentConnectionIsNoOutage() throws Exception {
     assertLoginRejected(forgeToken());
-    assertLoginRejected(forgeToken());
+    provider.silentPorts = List.copyOf(provider.clientPorts);
 
-    assertThat(provider.clientPorts).hasSizeGreaterThan(1).doesNotHaveDuplicates();
+    assertLoginRejected(forgeToken());
+    assertLoginRejected(provider.issueExpiredToken("alice", 600));
   }
 
   @ParameterizedTest

@@ -320,6 +320,12 @@ class OpenApiTest {
           "GET /v1/catalogue/unavailable-ids",
           new byte[0],
           viewerId == 0 ? 200 : 403);
+      checker.sendRequest(
+          single.settings.urls().getFirst().toString(),
+          keyRing.deriveAccessKeys().issuePass(viewerId, 0, Instant.now().plusSeconds(600)),
+          "GET /v1/revocations/states?after_revision=0&after_title_id=-1",
+          new byte[0],
+          viewerId == 0 ? 200 : 403);
     }
     checker.sendRequest(
         single.settings.urls().getFirst().toString(),

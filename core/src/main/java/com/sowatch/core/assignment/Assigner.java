@@ -326,7 +326,9 @@ public final class Assigner {
     Ticket ticket =
         new Ticket(
             leases.getId(lease),
-            sessions.getSender(viewer).getTicketSubject(),
+            members.isServer(source)
+                ? sessions.getSender(viewer).getServerTicketSubject()
+                : sessions.getSender(viewer).getTicketSubject(),
             demand.titleId(),
             sessions.getIncarnation(source),
             supplies.toSourceMs(source, nowMs + Timing.LEASE_MS),

@@ -1,9 +1,7 @@
 package com.sowatch.protocol.auth;
 
 import com.sowatch.protocol.Arguments;
-import com.sowatch.protocol.Ticket;
 import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The first 48 bits of a title's registered manifest digest. Passes and tickets carry it, because a
@@ -12,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 public record ContentTag(long value) {
   static final int BITS = 48;
 
-  private static final long MAX_VALUE = (1L << BITS) - 1;
+  static final long MAX_VALUE = (1L << BITS) - 1;
 
   /** The upper 16 bits of a ticket's subject that is a tag. */
-  private static final long SUBJECT_PREFIX = Long.MIN_VALUE;
+  static final long SUBJECT_PREFIX = Long.MIN_VALUE;
 
   public ContentTag {
     Arguments.checkRange("content tag", value, 0, MAX_VALUE);
@@ -23,13 +21,6 @@ public record ContentTag(long value) {
 
   public static ContentTag fromDigest(String manifestDigest) {
     return new ContentTag(HexFormat.fromHexDigitsToLong(manifestDigest, 0, BITS / 4));
-  }
-
-  /** Returns null if the ticket's subject is a viewer id. */
-  public static @Nullable ContentTag findInTicket(Ticket ticket) {
-    return (ticket.subject() & ~MAX_VALUE) == SUBJECT_PREFIX
-        ? new ContentTag(ticket.subject() & MAX_VALUE)
-        : null;
   }
 
   public long toTicketSubject() {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param stateVersion unless 0, the version of a catalogue record in which the title is available
  * @param tree the root of trust for parts of pieces; null if the title has no block hashes
  * @param origins null if only servers hold the title
+ * @param revocationVersion unless 0, a version of the revocations in which this viewer has none
  */
 public record TitleDescriptor(
     String name,
@@ -36,7 +37,8 @@ public record TitleDescriptor(
     @OptionalField(omitsDefault = true) int joinDelayMs,
     @OptionalField(omitsDefault = true) long stateVersion,
     @OptionalField(omitsDefault = true) @Nullable TreeRoot tree,
-    @OptionalField(omitsDefault = true) @Nullable OriginAccess origins) {
+    @OptionalField(omitsDefault = true) @Nullable OriginAccess origins,
+    @OptionalField(omitsDefault = true) long revocationVersion) {
   private static final Pattern PASS_PATTERN = Pattern.compile("[A-Za-z0-9_-]{1,256}");
 
   public TitleDescriptor {
@@ -48,6 +50,34 @@ public record TitleDescriptor(
     if (!PASS_PATTERN.matcher(accessPass).matches()) {
       throw new IllegalArgumentException("accessPass is not 1 to 256 base64url characters");
     }
+  }
+
+  /** Creates a descriptor that overrules no tracker's revocation. */
+  public TitleDescriptor(
+      String name,
+      Title title,
+      String manifestDigest,
+      TrackerDirectory trackers,
+      List<URI> exchangeUrls,
+      List<ServerAddress> servers,
+      String accessPass,
+      int joinDelayMs,
+      long stateVersion,
+      @Nullable TreeRoot tree,
+      @Nullable OriginAccess origins) {
+    this(
+        name,
+        title,
+        manifestDigest,
+        trackers,
+        exchangeUrls,
+        servers,
+        accessPass,
+        joinDelayMs,
+        stateVersion,
+        tree,
+        origins,
+        0);
   }
 
   /** Creates a descriptor of a title without origins. */
@@ -138,7 +168,13 @@ public record TitleDescriptor(
   /** Throws {@link IllegalArgumentException} if {@code json} is malformed. */
   public static TitleDescriptor fromJson(byte[] json) {
     return DocumentCodec.decodeDocument(
-        json, TitleDescriptor.class, "join_delay_ms", "state_version", "tree", "origins");
+        json,
+        TitleDescriptor.class,
+        "join_delay_ms",
+        "state_version",
+        "tree",
+        "origins",
+        "revocation_version");
   }
 
   public byte[] toJson() {
@@ -163,7 +199,8 @@ public record TitleDescriptor(
         joinDelayMs,
         stateVersion,
         tree,
-        origins);
+        origins,
+        revocationVersion);
   }
 
   /** Resolves a relative metadata URL against the account service's, which ends with a slash. */
@@ -185,7 +222,8 @@ public record TitleDescriptor(
                 origins.urls(),
                 origins.allowedHosts(),
                 origins.signatureTag(),
-                serviceUrl.resolve(origins.metadataUrl())));
+                serviceUrl.resolve(origins.metadataUrl())),
+            revocationVersion);
   }
 
   /** Returns whether {@code manifest} is this title's. */

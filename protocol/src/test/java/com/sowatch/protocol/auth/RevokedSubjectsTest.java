@@ -22,6 +22,14 @@ class RevokedSubjectsTest {
     assertThat(new RevokedSubjects(pair).containsPeer(movedKey + 5)).isTrue();
   }
 
+  @Test
+  void movedSubjectStaysRevokedAfterTheOthersUndo() {
+    List<String> pair = findCollision();
+    long movedKey = new RevokedSubjects(pair.subList(0, 1)).selectSubjectKey(pair.get(1));
+
+    assertThat(new RevokedSubjects(pair.subList(1, 2)).containsPeer(movedKey + 5)).isTrue();
+  }
+
   private static List<String> findCollision() {
     Map<Long, String> subjectsByKey = new HashMap<>();
     for (int i = 0; ; i++) {

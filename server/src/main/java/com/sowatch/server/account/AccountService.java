@@ -105,8 +105,7 @@ public final class AccountService implements AutoCloseable {
         login == null || jwks == null
             ? new PublicAccessPolicy(revocations::getSubjects)
             : new LoginAccessPolicy(login, jwks, revocations::getSubjects, admin.getClock());
-    catalogue.disableResigningSpread();
-    catalogue.startPolling(Duration.ZERO);
+    startPolling(catalogue, revocations);
     int serviceId = new SecureRandom().nextInt();
     joinRates =
         new JoinRateCache(
@@ -131,6 +130,7 @@ public final class AccountService implements AutoCloseable {
                 revocations::getSubjects));
     withdrawalProbe =
         resources.push(new WithdrawalProbe(this::issueOwnPass, MonotonicClock::readMs));
+    withdrawalProbe.followRevocations(revocations);
     http =
         resources.push(
             new HttpService(config.listenAddress().toSocketAddress(), config.tls(), _ -> null));
@@ -177,6 +177,13 @@ public final class AccountService implements AutoCloseable {
   @Override
   public void close() {
     resources.close();
+  }
+
+  private void startPolling(CatalogueFollower follower, RevocationFollower revocationFollower) {
+    follower.confirmRevocations(revocationFollower);
+    follower.setInstanceIds(InstanceIds.drawId(resolveStateFile("instances")));
+    follower.disableResigningSpread();
+    follower.startPolling(Duration.ZERO);
   }
 
   /** A wildcard or loopback address is the same on every host, so the host's name is added. */
@@ -299,6 +306,8 @@ public final class AccountService implements AutoCloseable {
     } catch (HttpError e) {
       if (e.getStatus() == 503 || ServiceRequests.LOGIN_REJECTED_CODE.equals(e.getCode())) {
         checkEarlierGrant(call, viewer);
+      } else if (e.getStatus() == 403) {
+        requestUndoProbe(call);
       }
       throw e;
     }
@@ -331,6 +340,15 @@ public final class AccountService implements AutoCloseable {
     checkNotRevoked(viewer);
   }
 
+  /** Without trackers, only servers can tell that a revocation was undone. */
+  private void requestUndoProbe(HttpCall call) throws HttpError {
+    String name = call.getQueryParameter("title");
+    if (name != null && !catalogue.isCurrent()) {
+      Optional.ofNullable(locations.findCachedLocation(new TitleSelector(name, parseTitleId(call))))
+          .ifPresent(withdrawalProbe::requestProbe);
+    }
+  }
+
   private void checkNotRevoked(Token viewer) throws HttpError {
     if (revocations.getSubjects().containsPeer(viewer.peerId())) {
       throw AccessPolicy.rejectRevokedUser();
@@ -353,7 +371,11 @@ public final class AccountService implements AutoCloseable {
     } catch (HttpError e) {
       throw markIfDeleted(e, title);
     }
-    revocations.awaitFirstUpdate(); // A new service can locate a title before it has polled them.
+    // A new service can locate a title before it has polled them.
+    if (!revocations.awaitFirstUpdate()) {
+      throw new HttpError(503, "this service has not received the revocations yet");
+    }
+    long revocationVersion = revocations.getSubjectStates().version(); // Before the check.
     if (revocations.getSubjects().containsPeer(viewer.peerId())) {
       access.authorizeDescriptor(call, viewer); // A viewer stops for its 403, and not for a 401.
       throw AccessPolicy.rejectRevokedId();
@@ -390,7 +412,8 @@ public final class AccountService implements AutoCloseable {
                 MonotonicClock.readMs()),
             findStateVersion(location),
             location.tree(),
-            origins.grantAccess(location, expiryEpochSecond));
+            origins.grantAccess(location, expiryEpochSecond),
+            revocationVersion);
     return descriptor.selectFamily(parseFamily(call, address));
   }
 

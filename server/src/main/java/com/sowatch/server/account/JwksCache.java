@@ -78,6 +78,7 @@ final class JwksCache implements AutoCloseable {
   // Owned by the fetching thread.
   private final List<Long> successTimesMs = new ArrayList<>();
   private Duration retryDelay = Duration.ZERO;
+  private @Nullable HttpClient client;
 
   private JwksCache(LoginConfig config, @Nullable Path storedCopy) throws IOException {
     url = config.jwksUrl();
@@ -172,6 +173,9 @@ final class JwksCache implements AutoCloseable {
     } catch (InterruptedException e) {
       result = new Result(Outcome.INCONCLUSIVE, MonotonicClock.readMs());
       nextRefresh.countDown();
+      if (client != null) {
+        client.shutdownNow();
+      }
     }
   }
 
@@ -250,31 +254,48 @@ final class JwksCache implements AutoCloseable {
         : Comparators.min(Duration.ofSeconds(seconds), REFRESH_INTERVAL);
   }
 
-  /** Each fetch has its own client, since a pooled HTTP/2 connection outlives its timeouts. */
+  /** A silent HTTP/2 connection outlives its timeouts, so only a new one's failure counts. */
   private HttpResponse<String> fetchDocument() throws IOException, InterruptedException {
-    HttpClient client =
+    HttpClient previous = client;
+    if (previous != null) {
+      try {
+        return sendRequest(previous);
+      } catch (IOException e) {
+        LOGGER.debug("Fetching the JWKS again on a new connection", e);
+      }
+    }
+    return sendRequest(
         HttpClient.newBuilder()
             .sslContext(tlsContext)
             .followRedirects(
                 url.getScheme().equals("https")
                     ? HttpClient.Redirect.NORMAL
                     : HttpClient.Redirect.NEVER)
-            .build();
+            .build());
+  }
+
+  /** Keeps {@code sender} as {@link #client} only if it gets a response. */
+  private HttpResponse<String> sendRequest(HttpClient sender)
+      throws IOException, InterruptedException {
+    client = null;
     try {
       HttpResponse<String> response =
-          client
+          sender
               .sendAsync(
                   HttpRequest.newBuilder(url).build(),
                   BodyHandlers.limiting(BodyHandlers.ofString(), MAX_RESPONSE_BYTES))
               .get(FETCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       ClientTls.checkServerCertificate(response);
+      client = sender;
       return response;
     } catch (ExecutionException e) {
       throw new IOException(e.getMessage(), e);
     } catch (TimeoutException e) {
       throw new IOException("timed out after " + FETCH_TIMEOUT.toSeconds() + " s", e);
     } finally {
-      client.shutdownNow();
+      if (client == null) {
+        sender.shutdownNow();
+      }
     }
   }
 }

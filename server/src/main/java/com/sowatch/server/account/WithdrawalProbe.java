@@ -6,8 +6,11 @@ import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.server.catalogue.DirectClient;
+import com.sowatch.server.catalogue.RevocationFollower;
 import com.sowatch.source.http.PieceProtocol;
+import com.sowatch.source.http.SubjectStates;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
@@ -28,14 +31,18 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Asks a title's servers whether it is withdrawn, while this service cannot follow the catalogue.
- * It cannot tell a partition from an outage of all trackers, but the servers' answers can.
- * Thread-safe.
+ * Asks a title's servers whether it is withdrawn, and for their later revocations, while this
+ * service cannot follow the catalogue. It cannot tell a partition from an outage of all trackers,
+ * but the servers' answers can. Thread-safe.
  */
 final class WithdrawalProbe implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WithdrawalProbe.class);
   private static final int INTERVAL_MS = 5_000;
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** After this time from a probe's start, requests use the previous result. */
@@ -74,11 +81,21 @@ final class WithdrawalProbe implements AutoCloseable {
   /** When a current tracker last confirmed each server's states, which covers all of its titles. */
   private final Map<ServerAddress, Long> confirmationTimesMs = new ConcurrentHashMap<>();
 
+  /** The revocations of one server at a time are fetched, since a list may have a megabyte. */
+  private final Semaphore fetchPermit = new Semaphore(1);
+
+  private volatile @Nullable RevocationFollower revocations;
+  private volatile long fetchedVersion;
   private volatile boolean hasCompletedProbe;
 
   WithdrawalProbe(Function<CatalogueEntry, String> passIssuer, LongSupplier clockMs) {
     this.passIssuer = passIssuer;
     this.clockMs = clockMs;
+  }
+
+  /** Passes on to {@code follower} what the probed servers know of revocations. */
+  void followRevocations(RevocationFollower follower) {
+    revocations = follower;
   }
 
   TitleRecord.State findState(TitleLocation location) throws InterruptedException {
@@ -92,13 +109,7 @@ final class WithdrawalProbe implements AutoCloseable {
   TitleRecord.State findState(TitleLocation location, List<ServerAddress> namedServers)
       throws InterruptedException {
     long nowMs = clockMs.getAsLong();
-    Probe probe =
-        probesByEntry.compute(
-            location.entry(),
-            (_, old) ->
-                (old == null || nowMs >= old.startMs + INTERVAL_MS) && permits.tryAcquire()
-                    ? startProbe(location, namedServers, new Probe(nowMs, old))
-                    : old);
+    Probe probe = renewProbe(location, namedServers, nowMs);
     if (probe == null) {
       return TitleRecord.State.AVAILABLE;
     }
@@ -108,11 +119,27 @@ final class WithdrawalProbe implements AutoCloseable {
     return probe.answers.findState(location.version());
   }
 
+  /** Starts a probe if one is due, without waiting for it. */
+  void requestProbe(TitleLocation location) {
+    renewProbe(location, location.servers(), clockMs.getAsLong());
+  }
+
+  private @Nullable Probe renewProbe(
+      TitleLocation location, List<ServerAddress> namedServers, long nowMs) {
+    return probesByEntry.compute(
+        location.entry(),
+        (_, old) ->
+            (old == null || nowMs >= old.startMs + INTERVAL_MS) && permits.tryAcquire()
+                ? startProbe(location, namedServers, new Probe(nowMs, old))
+                : old);
+  }
+
   /** Call it while the catalogue is current. */
   void discardResults() {
     if (!probesByEntry.isEmpty()) {
       probesByEntry.clear();
       confirmationTimesMs.clear();
+      fetchedVersion = 0;
     }
   }
 
@@ -195,7 +222,38 @@ final class WithdrawalProbe implements AutoCloseable {
           } else {
             silentServers.add(server);
           }
-          return retriedServers.remove(server);
+          retriedServers.remove(server);
+          return failure == null
+              ? response.headers().firstValueAsLong(PieceProtocol.REVOCATION_HEADER).orElse(0)
+              : 0;
+        })
+        .thenCompose(version -> fetchRevocations(server, entry, version));
+  }
+
+  private CompletableFuture<Void> fetchRevocations(
+      ServerAddress server, CatalogueEntry entry, long version) {
+    RevocationFollower follower = revocations;
+    if (follower == null || version <= Math.max(follower.getPolledSequence(), fetchedVersion)) {
+      return CompletableFuture.allOf();
+    }
+    String path = PieceProtocol.formatRevocationsPath(entry.title().id());
+    var request = DirectClient.createRequest(server, path, passIssuer.apply(entry)).build();
+    if (!fetchPermit.tryAcquire()) {
+      return CompletableFuture.allOf();
+    }
+    return client
+        .sendRequest(server, request, BodyHandlers.ofByteArray())
+        .orTimeout(FETCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenAccept(response -> {
+          SubjectStates received = Json.MAPPER.readValue(response.body(), SubjectStates.class);
+          follower.applyStates(received.states(), false);
+          fetchedVersion = received.version();
+        })
+        .whenComplete((_, _) -> fetchPermit.release())
+        .exceptionally(failure -> {
+          LOGGER.warn(
+              "Cannot fetch the revocations of {}: {}", server.endpoint(), failure.toString());
+          return null;
         });
   }
 

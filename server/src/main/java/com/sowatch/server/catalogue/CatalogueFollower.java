@@ -4,6 +4,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.CatalogueUpdate;
+import com.sowatch.admin.FollowerState;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.auth.AccessKeys;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -24,13 +26,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a {@link CatalogueCopy} up to date by polling the trackers, and stores it. Each poll
- * confirms the withdrawals that the copy has. Thread-safe.
+ * confirms the withdrawals and revocations that are stored. Thread-safe.
  */
 public final class CatalogueFollower implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogueFollower.class);
@@ -62,6 +65,8 @@ public final class CatalogueFollower implements AutoCloseable {
   private volatile int activeKeyId;
   private volatile @Nullable String samplePass;
   private volatile boolean isResigningSpread = true;
+  private volatile Supplier<String> revocationVersion = () -> "";
+  private volatile List<String> instanceIds = List.of();
   private final LogThrottle throttle = new LogThrottle();
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
 
@@ -93,6 +98,20 @@ public final class CatalogueFollower implements AutoCloseable {
     CatalogueFile.Content content = file == null ? null : file.readOrQuarantine();
     savedCopy = new CatalogueCopy(Objects.requireNonNullElse(content, CatalogueFile.Content.EMPTY));
     copy = new AtomicReference<>(savedCopy);
+    if (file != null) {
+      file.setWriteListener(pollRequests::release);
+    }
+  }
+
+  /** Lets the polls confirm what {@code revocations} has stored. */
+  public void confirmRevocations(RevocationFollower revocations) {
+    revocationVersion = revocations::getStoredVersion;
+    revocations.setStorageListener(pollRequests::release);
+  }
+
+  /** Sets this process's instance id, followed by its predecessors'. Call it before polling. */
+  public void setInstanceIds(List<String> ids) {
+    instanceIds = ids;
   }
 
   /**
@@ -220,13 +239,24 @@ public final class CatalogueFollower implements AutoCloseable {
         : MAX_POLL_INTERVAL_MS;
   }
 
+  /** Without a file, a restarted process has no title to deliver until it has polled. */
+  private FollowerState describeStoredState() {
+    CatalogueFile.Content stored = file == null ? getCopy().getContent() : file.getDurableContent();
+    List<String> ids = instanceIds;
+    return new FollowerState(
+        stored == null ? null : stored.position(),
+        revocationVersion.get(),
+        ids.isEmpty() ? null : ids.getFirst(),
+        ids.isEmpty() || confirmedPollNumber > 0 ? null : ids.subList(1, ids.size()));
+  }
+
   private static boolean continuesHistory(CatalogueUpdate update) {
     return update.isCurrent() && !update.isSnapshot();
   }
 
   /** Applies the update too, unless it is a snapshot that a stale tracker has sent. */
   private CatalogueUpdate fetchUpdate(@Nullable CataloguePosition position) throws IOException {
-    CatalogueUpdate update = admin.pollCatalogue(followerId, position);
+    CatalogueUpdate update = admin.pollCatalogue(followerId, position, describeStoredState());
     answerMs = clockMs.getAsLong();
     isCredentialRejected = false;
     CatalogueCopy previous = getCopy();

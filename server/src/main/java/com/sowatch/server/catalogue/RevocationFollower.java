@@ -5,8 +5,12 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.Revocation;
 import com.sowatch.admin.RevocationPoll;
 import com.sowatch.admin.RevocationUpdate;
+import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.auth.RevokedSubjects;
+import com.sowatch.server.catalogue.RevocationCopy.Content;
+import com.sowatch.source.http.SubjectStates;
 import com.sowatch.source.net.LogThrottle;
+import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -18,13 +22,15 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a stored copy of the revoked subjects. It drops a revocation only after returning it to the
- * trackers, which restore it unless it was undone. Thread-safe.
+ * trackers, which restore it unless it was undone. While its polls fail, it takes the states that
+ * arrive on the paths of withdrawals. Thread-safe.
  */
 public final class RevocationFollower implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RevocationFollower.class);
@@ -36,18 +42,15 @@ public final class RevocationFollower implements AutoCloseable {
 
   private static final int FIRST_UPDATE_TIMEOUT_MS = 2_000;
 
-  /** {@code version} is empty unless {@code revocations} are exactly those of a current tracker. */
-  private record Copy(String version, long sequence, List<Revocation> revocations) {}
-
   private final AdminClient admin;
-  private final @Nullable StoredCopy<Copy> file;
+  private final @Nullable StoredCopy<Content> file;
   private final LogThrottle throttle = new LogThrottle();
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
   private final CountDownLatch firstUpdate = new CountDownLatch(1);
-  private volatile RevokedSubjects subjects = RevokedSubjects.NONE;
-
-  // Owned by the polling thread.
-  private Copy copy = new Copy("", 0, List.of());
+  private final boolean hasCopy;
+  private volatile RevocationCopy copy;
+  private volatile long currentUntilMs = Long.MIN_VALUE;
+  private volatile Runnable storageListener = () -> {};
 
   private RevocationFollower(AdminClient admin, @Nullable Path catalogueFile) {
     this.admin = admin;
@@ -57,8 +60,10 @@ public final class RevocationFollower implements AutoCloseable {
             : new StoredCopy<>(
                 catalogueFile.resolveSibling(catalogueFile.getFileName() + ".revocations"),
                 "sowatch-revocations/1",
-                Copy.class);
-    setCopy(Objects.requireNonNullElse(file == null ? null : file.readOrQuarantine(), copy));
+                Content.class);
+    Content stored = file == null ? null : file.readOrQuarantine();
+    hasCopy = stored != null;
+    copy = new RevocationCopy(Objects.requireNonNullElse(stored, Content.EMPTY));
   }
 
   /** Starts polling. The copy is stored beside {@code catalogueFile}, if that is set. */
@@ -69,17 +74,58 @@ public final class RevocationFollower implements AutoCloseable {
   }
 
   public RevokedSubjects getSubjects() {
-    return subjects;
+    return copy.subjects;
+  }
+
+  public SubjectStates getSubjectStates() {
+    return copy.subjectStates;
+  }
+
+  /** Returns the sequence of the latest write that a poll has brought. */
+  public long getPolledSequence() {
+    return copy.content.sequence();
+  }
+
+  /** Returns whether a tracker that follows the control leader has answered recently. */
+  public boolean isCurrent() {
+    return MonotonicClock.readMs() < currentUntilMs;
   }
 
   /**
-   * Waits for the first update since the start, unless no tracker has been reached. After one
-   * timeout, no caller waits again.
+   * Applies states from outside the polls. {@code isCurrent} says that a current tracker sent them.
    */
-  public void awaitFirstUpdate() throws InterruptedException {
-    if (admin.hasReachedTracker()
-        && !firstUpdate.await(FIRST_UPDATE_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+  public void applyStates(List<TitleState> states, boolean isCurrent) {
+    updateCopy(old -> old.applyStates(states, isCurrent));
+  }
+
+  /**
+   * Waits briefly for the first update since the start, and returns whether grants may go ahead.
+   * They may if no tracker has been reached, or with a stored copy, for which no caller waits
+   * again.
+   */
+  public boolean awaitFirstUpdate() throws InterruptedException {
+    if (!admin.hasReachedTracker()
+        || firstUpdate.await(FIRST_UPDATE_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+      return true;
+    }
+    if (hasCopy) {
       firstUpdate.countDown();
+    }
+    return hasCopy;
+  }
+
+  /** Returns the version of the list that a restart would read; without a file, the current one. */
+  String getStoredVersion() {
+    Content stored = file == null ? copy.content : file.getDurableContent();
+    return stored == null ? "" : stored.version();
+  }
+
+  /** {@code listener} runs when {@link #getStoredVersion} may have changed. */
+  void setStorageListener(Runnable listener) {
+    if (file == null) {
+      storageListener = listener;
+    } else {
+      file.setWriteListener(listener);
     }
   }
 
@@ -99,7 +145,7 @@ public final class RevocationFollower implements AutoCloseable {
   private void pollUntilInterrupted() {
     try {
       while (true) {
-        Copy previous = copy;
+        Content previous = copy.content;
         try {
           pollRevocations();
           firstUpdate.countDown();
@@ -108,11 +154,8 @@ public final class RevocationFollower implements AutoCloseable {
             LOGGER.warn("Cannot learn of revoked subjects: {}", e.getMessage());
           }
         }
-        boolean isChanged = !copy.equals(previous);
+        boolean isChanged = !copy.content.equals(previous);
         if (file != null) {
-          if (isChanged && copy.sequence + previous.sequence > 0) {
-            file.setPendingContent(copy);
-          }
           file.startFlush();
         }
         Thread.sleep(
@@ -127,23 +170,33 @@ public final class RevocationFollower implements AutoCloseable {
 
   private void pollRevocations() throws IOException {
     boolean isStored = file != null && !file.hasPendingContent();
+    Content known = copy.content;
     RevocationUpdate update =
-        admin.pollRevocations(new RevocationPoll(copy.version, isStored, List.of()));
+        admin.pollRevocations(new RevocationPoll(known.version(), isStored, List.of()));
     List<Revocation> received = update.revocations();
-    if (received == null || (!update.isCurrent() && update.sequence() <= copy.sequence)) {
-      return;
+    if (received != null && (update.isCurrent() || update.sequence() > known.sequence())) {
+      applyList(known, update, received);
     }
+    if (update.isCurrent()) {
+      updateCopy(RevocationCopy::discardLaterStates);
+      currentUntilMs = MonotonicClock.readMs() + 2 * MAX_POLL_INTERVAL_MS;
+    }
+  }
+
+  private void applyList(Content known, RevocationUpdate update, List<Revocation> received)
+      throws IOException {
     Set<String> receivedIds = new HashSet<>(Lists.transform(received, Revocation::id));
     List<Revocation> missing =
-        copy.revocations.stream().filter(each -> !receivedIds.contains(each.id())).toList();
+        known.revocations().stream().filter(each -> !receivedIds.contains(each.id())).toList();
     if (update.isCurrent() && missing.isEmpty()) {
-      setCopy(new Copy(update.version(), update.sequence(), received));
+      updateCopy(old -> old.replaceList(update.version(), update.sequence(), received));
       return;
     }
     // New revocations bind even if the trackers cannot decide about the missing ones now.
     Map<String, Revocation> union = new LinkedHashMap<>();
     List.of(missing, received).forEach(list -> list.forEach(each -> union.put(each.id(), each)));
-    setCopy(new Copy("", Math.max(copy.sequence, update.sequence()), List.copyOf(union.values())));
+    long sequence = Math.max(known.sequence(), update.sequence());
+    updateCopy(old -> old.replaceList("", sequence, List.copyOf(union.values())));
     if (update.isCurrent()) {
       for (List<Revocation> batch : Lists.partition(missing, RevocationPoll.MAX_MISSING_COUNT)) {
         returnRevocations(batch);
@@ -165,15 +218,27 @@ public final class RevocationFollower implements AutoCloseable {
     }
     Set<String> endedIds = new HashSet<>(Lists.transform(batch, Revocation::id));
     Objects.requireNonNull(update.revocations()).forEach(each -> endedIds.remove(each.id()));
-    setCopy(
-        new Copy(
+    updateCopy(old ->
+        old.replaceList(
             "",
-            copy.sequence,
-            copy.revocations.stream().filter(each -> !endedIds.contains(each.id())).toList()));
+            old.content.sequence(),
+            old.content.revocations().stream()
+                .filter(each -> !endedIds.contains(each.id()))
+                .toList()));
   }
 
-  private void setCopy(Copy newCopy) {
-    copy = newCopy;
-    subjects = new RevokedSubjects(Lists.transform(newCopy.revocations, Revocation::subject));
+  private synchronized void updateCopy(UnaryOperator<RevocationCopy> change) {
+    RevocationCopy previous = copy;
+    RevocationCopy changed = change.apply(previous);
+    copy = changed;
+    if (changed.content.equals(previous.content)) {
+      return;
+    }
+    if (file == null) {
+      storageListener.run();
+    } else if (changed.subjectStates.version() + previous.subjectStates.version() > 0) {
+      file.setPendingContent(changed.content);
+      file.startFlush();
+    }
   }
 }

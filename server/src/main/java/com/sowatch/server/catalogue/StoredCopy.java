@@ -41,6 +41,8 @@ public final class StoredCopy<T> {
   private final JavaType documentType;
   private final AtomicReference<@Nullable T> pendingContent = new AtomicReference<>();
   private final AtomicBoolean isFlushing = new AtomicBoolean();
+  private volatile @Nullable T durableContent;
+  private volatile Runnable writeListener = () -> {};
   private boolean isFailing;
 
   public StoredCopy(Path path, String format, Class<T> contentType) {
@@ -65,6 +67,7 @@ public final class StoredCopy<T> {
   /** As {@link #readContent}, and renames an unusable file, so that no flush overwrites it. */
   @Nullable T readOrQuarantine() {
     T content = readContent();
+    durableContent = content;
     try {
       if (content == null && Files.isRegularFile(path)) {
         Files.move(
@@ -100,6 +103,16 @@ public final class StoredCopy<T> {
     return pendingContent.get() != null;
   }
 
+  /** Returns what {@link #readOrQuarantine} would read after a restart. */
+  @Nullable T getDurableContent() {
+    return durableContent;
+  }
+
+  /** {@code listener} runs after each flush that has made new content durable. */
+  void setWriteListener(Runnable listener) {
+    writeListener = listener;
+  }
+
   /** Flushes on a platform thread, so that a hung disk blocks nothing else. Call it regularly. */
   public void startFlush() {
     if (pendingContent.get() != null && isFlushing.compareAndSet(false, true)) {
@@ -128,7 +141,9 @@ public final class StoredCopy<T> {
   private synchronized void writePendingContent() {
     T content = pendingContent.get();
     if (content != null && writeContent(content)) {
+      durableContent = content;
       pendingContent.compareAndSet(content, null);
+      writeListener.run();
     }
   }
 

@@ -20,6 +20,9 @@ public final class PieceProtocol {
 
   public static final String AGE_HEADER = "Sowatch-Catalogue-Age";
 
+  /** With those, the version of its {@link SubjectStates}. */
+  public static final String REVOCATION_HEADER = "Sowatch-Revocation-Version";
+
   public static final String TICKET_PREFIX = "Sowatch-Ticket ";
   public static final String PASS_PREFIX = "Sowatch-Pass ";
 
@@ -29,7 +32,7 @@ public final class PieceProtocol {
    */
   static final Pattern PATH_PATTERN =
       Pattern.compile(
-          "/v1/titles/([0-9]{1,7})/(?:pieces/([0-9]{1,7})|(manifest|tree))"
+          "/v1/titles/([0-9]{1,7})/(?:pieces/([0-9]{1,7})|(manifest|tree|revocations))"
               + "(?:\\?(?:ticket=([\\w-]*)|pass=([\\w-]*)))?");
 
   private PieceProtocol() {}
@@ -40,6 +43,10 @@ public final class PieceProtocol {
 
   public static String formatManifestPath(int titleId) {
     return "/v1/titles/" + titleId + "/manifest";
+  }
+
+  public static String formatRevocationsPath(int titleId) {
+    return "/v1/titles/" + titleId + "/revocations";
   }
 
   public static String formatTreePath(int titleId) {

@@ -11,6 +11,7 @@ import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.protocol.auth.RevokedSubjects;
 import com.sowatch.protocol.auth.SessionKey;
+import com.sowatch.protocol.auth.TicketSubjects;
 import com.sowatch.protocol.auth.TicketVerifier;
 import com.sowatch.source.UploadGate;
 import com.sowatch.source.runtime.MonotonicClock;
@@ -28,7 +29,14 @@ import org.jspecify.annotations.Nullable;
 /** Checks each request's ticket or access pass, and puts it through the gate. Thread-safe. */
 public final class UploadAdmission {
   /** The bearer of an authentic pass, or of a ticket, for which {@code viewerId} is 0. */
-  record Requester(long viewerId, @Nullable Ticket ticket, @Nullable ContentTag contentTag) {}
+  record Requester(long viewerId, @Nullable Ticket ticket, @Nullable ContentTag passTag) {
+    boolean opensContent(String digest) {
+      ContentTag tag = ContentTag.fromDigest(digest);
+      return ticket != null
+          ? TicketSubjects.opensContent(ticket.subject(), tag)
+          : passTag == null || passTag.equals(tag);
+    }
+  }
 
   /** {@code network} is an IPv4 address, or the /56 prefix of an IPv6 subscriber. */
   private record DirectRequester(long viewerId, long network) {}
@@ -47,6 +55,7 @@ public final class UploadAdmission {
   private volatile @Nullable AccessKeys accessKeys;
   private volatile IntFunction<TitleStatus> statusReader = titleId -> TitleStatus.UNKNOWN;
   private volatile Supplier<RevokedSubjects> revokedSubjects = () -> RevokedSubjects.NONE;
+  private volatile Supplier<SubjectStates> subjectStates = () -> SubjectStates.NONE;
   private volatile InstantSource clock = InstantSource.system();
   private int peakActiveCount;
   private long ticketedCount;
@@ -74,9 +83,18 @@ public final class UploadAdmission {
     statusReader = reader;
   }
 
-  /** The passes of these subjects are refused. {@code supplier} must not block. */
+  /** The passes and tickets of these subjects are refused. {@code supplier} must not block. */
   public void setRevokedSubjects(Supplier<RevokedSubjects> supplier) {
     revokedSubjects = supplier;
+  }
+
+  /** Sets what account services can fetch. {@code supplier} must not block. */
+  public void setSubjectStates(Supplier<SubjectStates> supplier) {
+    subjectStates = supplier;
+  }
+
+  SubjectStates getSubjectStates() {
+    return subjectStates.get();
   }
 
   /** Sets the clock by which passes expire. */
@@ -153,7 +171,10 @@ public final class UploadAdmission {
         Ticket ticket =
             ticketVerifier.verifyTicket(
                 authorization.substring(PieceProtocol.TICKET_PREFIX.length()));
-        return new Requester(0, ticket, ContentTag.findInTicket(ticket));
+        if (revokedSubjects.get().containsPeer(TicketSubjects.findViewerId(ticket.subject()))) {
+          throw refuseUnauthorized("the ticket is of a revoked subject");
+        }
+        return new Requester(0, ticket, null);
       }
       if (keys != null && authorization.startsWith(PieceProtocol.PASS_PREFIX)) {
         String pass = authorization.substring(PieceProtocol.PASS_PREFIX.length());
@@ -172,8 +193,7 @@ public final class UploadAdmission {
 
   /** Refuses a ticket or pass that was issued for other content than that of {@code heldDigest}. */
   void checkContent(Requester requester, @Nullable String heldDigest) throws RefusedException {
-    ContentTag tag = requester.contentTag();
-    if (tag != null && heldDigest != null && !tag.equals(ContentTag.fromDigest(heldDigest))) {
+    if (heldDigest != null && !requester.opensContent(heldDigest)) {
       throw refuseUnauthorized("the ticket or pass is for other content under this title id");
     }
   }

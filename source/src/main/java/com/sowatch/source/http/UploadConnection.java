@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.source.UploadGate;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.StoredPiece;
@@ -129,6 +130,10 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     String authorization = findAuthorization(path, request.headers());
     UploadAdmission.Requester requester =
         server.admission().authenticateRequest(authorization, titleId);
+    if (Objects.equals(path.group(3), "revocations")) {
+      sendSubjectStates(requester);
+      return;
+    }
     server.admission().checkContent(requester, server.store().findDigest(titleId));
     TitleStatus titleStatus = server.admission().checkAvailability(titleId);
     if (path.group(2) == null) {
@@ -171,6 +176,15 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Range");
     var unused = channel.write(response);
     finishResponse(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
+  }
+
+  private void sendSubjectStates(UploadAdmission.Requester requester) throws RefusedException {
+    if (requester.ticket() != null || requester.viewerId() != 0) {
+      throw server.admission().refuseUnauthorized("revocations need an access pass for viewer 0");
+    }
+    byte[] body = Json.toBytes(server.admission().getSubjectStates());
+    var unused = channel.write(createResponse(200, "application/json", body.length));
+    sendManifestChunk(ByteBuffer.wrap(body));
   }
 
   /** The manifest and the tree take no slot. They have the title's keys, so no ticket gets them. */
@@ -294,6 +308,10 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     titleStatus
         .ageSeconds()
         .ifPresent(seconds -> response.headers().set(PieceProtocol.AGE_HEADER, seconds));
+    long revocationVersion = server.admission().getSubjectStates().version();
+    if (revocationVersion > 0 && !titleStatus.equals(TitleStatus.UNKNOWN)) {
+      response.headers().set(PieceProtocol.REVOCATION_HEADER, revocationVersion);
+    }
     var unused = channel.write(response);
     finishResponse(channel.writeAndFlush(new DefaultLastHttpContent(body)));
   }

@@ -10,8 +10,10 @@ import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.RevokedSubjects;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.TicketSigner;
+import com.sowatch.protocol.auth.TicketSubjects;
 import com.sowatch.protocol.auth.TicketText;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.net.TcpListener;
@@ -222,6 +224,34 @@ class PieceServerTest {
       assertThat(fetchPiece(pass).statusCode()).isEqualTo(expectedStatus);
       assertThat(fetchPiece(ticket).statusCode()).isEqualTo(expectedStatus);
     }
+  }
+
+  @Test
+  void ticketThatNamesItsViewerIsRefusedForARevocationOrOtherContent() throws Exception {
+    admission.setRevokedSubjects(() -> new RevokedSubjects(List.of("revoked")));
+    for (String user : List.of("revoked", "other")) {
+      for (String digest : List.of(manifest.getDigest(), "ab".repeat(32))) {
+        long subject =
+            TicketSubjects.addViewer(
+                ContentTag.fromDigest(digest).toTicketSubject(),
+                RevokedSubjects.NONE.selectSubjectKey(user) + 5);
+        long expiryMs = MonotonicClock.readMs() + 30_000;
+        String ticket = signTicket(new Ticket(1, subject, TITLE_ID, INCARNATION, expiryMs, 0, 0));
+
+        assertThat(fetchPiece(ticket).statusCode())
+            .isEqualTo(user.equals("other") && digest.equals(manifest.getDigest()) ? 200 : 403);
+      }
+    }
+  }
+
+  @Test
+  void onlyAPassForViewerZeroGetsTheRevocations() throws Exception {
+    String servicePass =
+        PieceProtocol.PASS_PREFIX + keyRing.deriveAccessKeys().issuePass(0, TITLE_ID, expiry);
+
+    assertThat(fetchPath("revocations", servicePass).statusCode()).isEqualTo(200);
+    assertThat(fetchPath("revocations", createPass()).statusCode()).isEqualTo(403);
+    assertThat(fetchPath("revocations", createTicket(1, 30_000)).statusCode()).isEqualTo(403);
   }
 
   @Test

@@ -13,7 +13,6 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.auth.KeyRing;
-import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlPlane;
@@ -22,7 +21,6 @@ import com.sowatch.tracker.control.WriteGuard;
 import com.sowatch.tracker.metadata.MetadataReplicator;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -127,18 +125,7 @@ public final class CatalogueRoutes {
 
   /** No viewer has the id 0, so its pass proves that the caller has the access keys. */
   private Set<Integer> listUnavailableIds(HttpCall call) throws HttpError, InterruptedException {
-    String pass = Objects.requireNonNullElse(call.findBearerCredential(), "");
-    try {
-      if (keyRing.get().deriveAccessKeys().verifyPass(pass, 0, Instant.now()).viewerId() != 0) {
-        throw new HttpError(403, "the access pass is not for viewer 0");
-      }
-    } catch (RejectedException e) {
-      call.setResponseHeader("WWW-Authenticate", "Bearer");
-      throw new HttpError(401, String.valueOf(e.getMessage()));
-    }
-    if (!store.isFollowingLeader()) {
-      throw new HttpError(503, "this tracker does not follow the control leader");
-    }
+    Routes.checkFallbackCall(call, keyRing.get(), store);
     Set<Integer> titleIds = new HashSet<>(catalogue.getUnavailableIds());
     // After a restore, a withdrawal that the caller knows may be lost and not undone.
     String withdrawn = Objects.requireNonNullElse(call.getQueryParameter("withdrawn"), "");

@@ -8,14 +8,19 @@ import com.sowatch.admin.CatalogueStatus;
 import com.sowatch.admin.CatalogueUpdate;
 import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.DivergenceSelection;
+import com.sowatch.admin.FollowerState;
 import com.sowatch.admin.ReachedVersions;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.Token;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlStore;
@@ -26,10 +31,12 @@ import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import tools.jackson.core.JacksonException;
 
 /**
  * The catalogue's followers, which are servers and account services: their polls and reports, and
@@ -107,8 +114,12 @@ public final class FollowerRoutes {
         Access.OPERATOR,
         store,
         call -> {
-          call.checkQueryNames(List.of("name", "allow_stale"));
-          return registry.listUnconfirmed(call.getQueryParameter("name"));
+          call.checkQueryNames(List.of("name", "revocation_sequence", "allow_stale"));
+          String sequence = call.getQueryParameter("revocation_sequence");
+          return sequence == null
+              ? registry.listUnconfirmed(call.getQueryParameter("name"))
+              : registry.listWithoutRevocation(
+                  Routes.parseNumber("revocation_sequence", sequence, 0, Long.MAX_VALUE));
         });
     addWriteRoute(http, "DELETE", "/v1/catalogue/followers/{id}", store, this::removeFollower);
   }
@@ -143,9 +154,38 @@ public final class FollowerRoutes {
 
   private CatalogueUpdate answerPoll(HttpCall call) throws IOException, InterruptedException {
     CataloguePoll poll = call.readJson(CataloguePoll.class);
-    registry.recordPoll(poll);
+    checkFollowerId(call, poll.followerId());
+    registry.recordPoll(
+        poll.followerId(), readState(call, poll), call.getRemoteAddress().getAddress());
     return catalogue.readUpdate(
         poll, createSigner(), clusterId, keyRing.get().deriveAccessKeys().issueSamplePass());
+  }
+
+  private static FollowerState readState(HttpCall call, CataloguePoll poll) throws HttpError {
+    String text = call.findRequestHeader(FollowerState.HEADER);
+    try {
+      FollowerState state = text == null ? null : Json.MAPPER.readValue(text, FollowerState.class);
+      return state == null ? new FollowerState(poll.position(), "", null, null) : state;
+    } catch (JacksonException e) {
+      throw new HttpError(400, "invalid " + FollowerState.HEADER + ": " + Json.describeError(e));
+    }
+  }
+
+  /** A server speaks only for itself, and an account service for no server. */
+  private static void checkFollowerId(HttpCall call, String followerId) throws HttpError {
+    // The router has verified the credential.
+    Token token = Credential.parse(Objects.requireNonNull(call.findBearerCredential())).token();
+    boolean isAllowed =
+        token.role() == Role.SERVER
+            ? followerId.equals(FollowerRegistry.SERVER_PREFIX + token.peerId())
+            : token.role() == Role.OPERATOR
+                || !followerId.startsWith(FollowerRegistry.SERVER_PREFIX);
+    if (!isAllowed) {
+      throw new HttpError(
+          403,
+          "follower_id is \"%s\", but the credential has the role %s and the id %d"
+              .formatted(followerId, token.role(), token.peerId()));
+    }
   }
 
   private List<Integer> recordReport(HttpCall call) throws IOException, InterruptedException {
@@ -161,6 +201,7 @@ public final class FollowerRoutes {
     try {
       DivergenceReport report = call.readJson(DivergenceReport.class);
       bodyTimeout.cancel(false);
+      checkFollowerId(call, report.followerId());
       maintenance.checkStart();
       return divergence.recordReport(report, createSigner());
     } finally {

@@ -5,10 +5,12 @@ import com.sowatch.admin.RevocationPoll;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpService;
+import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.Revocations;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** The operator's revocations of subjects, and the polls by which followers learn of them. */
@@ -42,6 +44,15 @@ public final class RevocationRoutes {
         });
     Routes.addJsonRoute(
         http,
+        "GET",
+        "/v1/revocations/states",
+        Access.PUBLIC,
+        call -> {
+          Routes.checkFallbackCall(call, keyRing.get(), store);
+          return revocations.getStateLog().readPage(parseStateQuery(call), false);
+        });
+    Routes.addJsonRoute(
+        http,
         "POST",
         "/v1/revocations/polls",
         Access.ACCOUNT,
@@ -49,6 +60,17 @@ public final class RevocationRoutes {
             revocations.answerPoll(
                 call.readJson(RevocationPoll.class),
                 new DocumentSigner(keyRing.get(), "revocations of " + clusterId)));
+  }
+
+  private static TitleStateQuery parseStateQuery(HttpCall call) {
+    String revision = Objects.requireNonNullElse(call.getQueryParameter("after_revision"), "0");
+    String stateId = call.getQueryParameter("after_title_id");
+    return new TitleStateQuery(
+        TitleStateQuery.SUBJECTS_ID,
+        Routes.parseNumber("after_revision", revision, 0, Long.MAX_VALUE),
+        stateId == null
+            ? Integer.MIN_VALUE
+            : (int) Routes.parseNumber("after_title_id", stateId, Integer.MIN_VALUE, 0));
   }
 
   private static String parseSubject(HttpCall call) {

@@ -8,12 +8,15 @@ import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Objects;
 
@@ -29,6 +32,26 @@ final class Routes {
         pattern,
         access,
         reportUnavailability(call -> call.sendJson(handler.computeBody(call))));
+  }
+
+  /**
+   * Admits a server whose credential is rejected, by an access pass for viewer 0 and title 0. Only
+   * a current tracker answers it.
+   */
+  static void checkFallbackCall(HttpCall call, KeyRing keyRing, ControlStore store)
+      throws HttpError {
+    String pass = Objects.requireNonNullElse(call.findBearerCredential(), "");
+    try {
+      if (keyRing.deriveAccessKeys().verifyPass(pass, 0, Instant.now()).viewerId() != 0) {
+        throw new HttpError(403, "the access pass is not for viewer 0");
+      }
+    } catch (RejectedException e) {
+      call.setResponseHeader("WWW-Authenticate", "Bearer");
+      throw new HttpError(401, String.valueOf(e.getMessage()));
+    }
+    if (!store.isFollowingLeader()) {
+      throw new HttpError(503, "this tracker does not follow the control leader");
+    }
   }
 
   /** Adds a route that answers only from a confirmed copy, unless {@code allow_stale} is set. */

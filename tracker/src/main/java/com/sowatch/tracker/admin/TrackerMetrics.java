@@ -178,7 +178,7 @@ final class TrackerMetrics {
         catalogue.divergedTitleCount());
     addGauge(
         "unconfirmed_followers",
-        "Servers and account services that have not confirmed a withdrawal.",
+        "Servers and account services that have not confirmed a withdrawal or revocation.",
         catalogue.unconfirmedFollowers().size());
   }
 

@@ -306,7 +306,7 @@ public final class ControlPlane implements AutoCloseable {
     Setting.Revision<Layout> current = layout.getRevision();
     // Read first, so that the policy is at least as new as this age says.
     long ageMs = store.getConfirmationAgeMs();
-    dataPlane.setRevokedSubjects(store.getRevocations().getSubjects());
+    store.getRevocations().applyTo(dataPlane);
     dataPlane.setContentTags(store.getCatalogueIndex().getContentTags());
     dataPlane.setTitleStates(store.getCatalogueIndex().getStateLog());
     dataPlane.setPolicy(addTitleIds(policy.getValue()), ageMs);

@@ -4,10 +4,16 @@ import com.sowatch.admin.Revocation;
 import com.sowatch.admin.RevocationPoll;
 import com.sowatch.admin.RevocationStatus;
 import com.sowatch.admin.RevocationUpdate;
+import com.sowatch.protocol.TitleState;
+import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.RevokedSubjects;
 import com.sowatch.protocol.io.Json;
+import com.sowatch.tracker.shard.DataPlane;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -33,15 +39,24 @@ public final class Revocations {
 
   private record Head(long sequence, String writeId) {}
 
-  private record Entry(String id, String subject, boolean isRestored) {}
+  /** {@code sequence} is that of its write, or null if release 0.4.0 wrote it. */
+  private record Entry(String id, String subject, boolean isRestored, @Nullable Long sequence) {
+    long getSequence() {
+      return Objects.requireNonNullElse(sequence, 0L);
+    }
+  }
 
-  private record Snapshot(Head head, List<Entry> entries, RevokedSubjects subjects) {}
+  /** The value of an undo's tombstone. Any other tombstone is empty. */
+  private record Undo(List<Integer> stateIds, long sequence) {}
+
+  private record Snapshot(
+      Head head, List<Entry> entries, RevokedSubjects subjects, TitleStateLog stateLog) {}
 
   private record SignedList(String version, List<Revocation> revocations) {}
 
   private final ControlStore store;
   private volatile Snapshot snapshot =
-      new Snapshot(parseHead(null), List.of(), RevokedSubjects.NONE);
+      new Snapshot(parseHead(null), List.of(), RevokedSubjects.NONE, new TitleStateLog(List.of()));
   private volatile @Nullable SignedList signedList;
 
   Revocations(ControlStore store) {
@@ -71,9 +86,9 @@ public final class Revocations {
                   + " disabled");
         }
         // A new id outlasts any lost undo of the earlier ones.
-        endEntries(draft, own);
-        putEntry(draft, new Entry(UUID.randomUUID().toString(), subject, false));
-        advanceHead(draft);
+        endEntries(draft, own, "");
+        putEntry(
+            draft, new Entry(UUID.randomUUID().toString(), subject, false, advanceHead(draft)));
       }
       return true;
     });
@@ -85,8 +100,8 @@ public final class Revocations {
       if (draft.claimSubject(guard, "revocation/" + subject)) {
         List<Entry> own = selectEntries(readEntries(draft), subject);
         if (!own.isEmpty()) {
-          endEntries(draft, own);
-          advanceHead(draft);
+          var undo = new Undo(RevokedSubjects.listStateIds(subject), advanceHead(draft));
+          endEntries(draft, own, Json.toText(undo));
         }
       }
       return true;
@@ -118,8 +133,25 @@ public final class Revocations {
   }
 
   /** Reads the local copy. */
-  RevokedSubjects getSubjects() {
-    return readSnapshot().subjects;
+  void applyTo(DataPlane dataPlane) {
+    Snapshot current = readSnapshot();
+    dataPlane.setRevokedSubjects(current.subjects, current.stateLog, current.head.sequence);
+  }
+
+  /** Returns the revoked and the released keys, in the order of their writes. */
+  public TitleStateLog getStateLog() {
+    return readSnapshot().stateLog;
+  }
+
+  /** Returns the sequence that a follower needs to enforce every revocation. */
+  public long getRequiredSequence() {
+    return readSnapshot().entries.stream().mapToLong(Entry::getSequence).max().orElse(0);
+  }
+
+  /** Returns the current sequence if {@code version} is that of the current list, or else 0. */
+  public long findSequence(String version) {
+    Head head = readSnapshot().head;
+    return version.startsWith(head.writeId + "/") ? head.sequence : 0;
   }
 
   private void restoreRevocations(List<Revocation> missing) throws InterruptedException {
@@ -136,9 +168,10 @@ public final class Revocations {
                       draft.getValue(ACTIVE_PREFIX + each.id()) == null
                           && draft.getValue(TOMBSTONE_PREFIX + each.id()) == null)
                   .toList();
-          lost.forEach(each -> putEntry(draft, new Entry(each.id(), each.subject(), true)));
           if (!lost.isEmpty()) {
-            advanceHead(draft);
+            long sequence = advanceHead(draft);
+            lost.forEach(
+                each -> putEntry(draft, new Entry(each.id(), each.subject(), true, sequence)));
           }
           return lost;
         });
@@ -184,18 +217,47 @@ public final class Revocations {
     }
     Head head;
     List<String> texts;
+    List<String> tombstones;
     ControlTable table = store.getCopy();
     synchronized (table) {
       head = parseHead(store.getValue(HEAD_KEY));
       texts = List.copyOf(store.getValues(ACTIVE_PREFIX).values());
+      tombstones = List.copyOf(store.getValues(TOMBSTONE_PREFIX).values());
     }
     List<Entry> entries =
         texts.stream().map(text -> Json.MAPPER.readValue(text, Entry.class)).toList();
-    current =
-        new Snapshot(
-            head, entries, new RevokedSubjects(entries.stream().map(Entry::subject).toList()));
+    current = createSnapshot(head, entries, tombstones);
     snapshot = current;
     return current;
+  }
+
+  private static Snapshot createSnapshot(Head head, List<Entry> entries, List<String> tombstones) {
+    Map<Integer, Long> revokedSequences = new HashMap<>();
+    for (Entry entry : entries) {
+      RevokedSubjects.listStateIds(entry.subject)
+          .forEach(id -> revokedSequences.merge(id, entry.getSequence(), Math::max));
+    }
+    Map<Integer, Long> sequences = new HashMap<>();
+    tombstones.stream()
+        .filter(text -> !text.isEmpty())
+        .map(text -> Json.MAPPER.readValue(text, Undo.class))
+        .forEach(
+            undo -> undo.stateIds.forEach(id -> sequences.merge(id, undo.sequence, Math::max)));
+    sequences.putAll(revokedSequences);
+    List<TitleStateLog.Entry> log =
+        sequences.entrySet().stream()
+            .map(each ->
+                new TitleState(
+                    each.getKey(), each.getValue(), !revokedSequences.containsKey(each.getKey())))
+            .sorted(
+                Comparator.comparingLong(TitleState::version).thenComparingInt(TitleState::titleId))
+            .map(state -> new TitleStateLog.Entry(state.version(), state))
+            .toList();
+    return new Snapshot(
+        head,
+        entries,
+        RevokedSubjects.fromStateIds(revokedSequences.keySet()),
+        new TitleStateLog(log));
   }
 
   /** Every change writes the head, so reading it makes the transaction depend on all entries. */
@@ -216,16 +278,18 @@ public final class Revocations {
     draft.putValue(ACTIVE_PREFIX + entry.id, Json.toText(entry));
   }
 
-  private static void endEntries(ControlStore.Draft draft, List<Entry> entries) {
+  private static void endEntries(ControlStore.Draft draft, List<Entry> entries, String tombstone) {
     for (Entry entry : entries) {
       draft.putValue(ACTIVE_PREFIX + entry.id, null);
-      draft.putValue(TOMBSTONE_PREFIX + entry.id, "");
+      draft.putValue(TOMBSTONE_PREFIX + entry.id, tombstone);
     }
   }
 
-  private static void advanceHead(ControlStore.Draft draft) {
+  /** Returns the new sequence. */
+  private static long advanceHead(ControlStore.Draft draft) {
     long sequence = parseHead(draft.getValue(HEAD_KEY)).sequence + 1;
     draft.putValue(HEAD_KEY, Json.toText(new Head(sequence, UUID.randomUUID().toString())));
+    return sequence;
   }
 
   private static Head parseHead(@Nullable String text) {

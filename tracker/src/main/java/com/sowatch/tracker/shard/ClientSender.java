@@ -10,6 +10,7 @@ import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SessionKey;
+import com.sowatch.protocol.auth.TicketSubjects;
 import com.sowatch.protocol.auth.Token;
 import com.sowatch.tracker.udp.LocalEndpoint;
 import java.util.Objects;
@@ -32,6 +33,7 @@ abstract sealed class ClientSender implements Sender {
 
   // Set by the GrantChecker, before a shard sees this sender.
   private long ticketSubject;
+  private boolean isRevocationUnknown;
   private boolean hasPass;
   private int passTitleId;
   private char passKeyId;
@@ -70,6 +72,16 @@ abstract sealed class ClientSender implements Sender {
   }
 
   @Override
+  public final long getServerTicketSubject() {
+    return isRevocationUnknown ? TicketSubjects.addViewer(ticketSubject, peerId) : ticketSubject;
+  }
+
+  /** While this tracker may have missed a revocation, its tickets let servers check for one. */
+  final void setRevocationUnknown(boolean isUnknown) {
+    isRevocationUnknown = isUnknown;
+  }
+
+  @Override
   public final Endpoint getAddress() {
     return new Endpoint(addressHigh, addressLow, 0);
   }
@@ -83,6 +95,7 @@ abstract sealed class ClientSender implements Sender {
             && getAddress().equals(sender.getAddress())
             && passMacLow == sender.passMacLow
             && ticketSubject == sender.ticketSubject
+            && isRevocationUnknown == sender.isRevocationUnknown
             && hasSameTransport(sender));
   }
 

@@ -181,8 +181,10 @@ public final class DataPlane implements AutoCloseable {
     node.contentTags = tagsByTitleId;
   }
 
-  /** Every exchange of these subjects' viewers is refused. */
-  public void setRevokedSubjects(RevokedSubjects subjects) {
+  /** Every exchange of these subjects' viewers is refused. Servers can query {@code states}. */
+  public void setRevokedSubjects(RevokedSubjects subjects, TitleStateLog states, long version) {
+    node.revocationVersion = version;
+    node.subjectStates = states;
     node.revokedSubjects = subjects;
   }
 

@@ -22,7 +22,6 @@ final class GrantChecker {
   private static final int RETRY_MS = 2_000;
 
   private static final Refusal NOT_GRANTED = new Refusal(RefusalReason.NOT_GRANTED, RETRY_MS);
-  private static final Refusal REVOKED = Refusal.createRevocation(RETRY_MS);
 
   private final PassSigner signer;
 
@@ -39,7 +38,7 @@ final class GrantChecker {
       AuthorizedExchange request, ClientSender sender, NodeState node, long nowEpochSecond) {
     Token token = request.getCredential().token();
     if (node.revokedSubjects.containsPeer(token.peerId()) && token.role() == Role.VIEWER) {
-      return REVOKED;
+      return Refusal.createRevocation(RETRY_MS, node.revocationVersion);
     }
     AccessPass pass = request.getAccessPass();
     // An id that this catalogue lacks is served, since its sources compare the ticket's tag.
@@ -51,6 +50,7 @@ final class GrantChecker {
       return Refusal.createWithdrawal(
           RETRY_MS, node.getWithdrawalAgeMs(), node.findWithdrawalVersion(pass.titleId()));
     }
+    sender.setRevocationUnknown(node.isPolicyStale());
     Demand demand = request.getExchange().demand();
     if (demand == null) {
       return null;

@@ -28,6 +28,8 @@ final class NodeState {
   final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   volatile KeyRing keyRing;
   volatile TitleStateLog titleStates = new TitleStateLog(List.of());
+  volatile TitleStateLog subjectStates = new TitleStateLog(List.of());
+  volatile long revocationVersion;
   volatile RevokedSubjects revokedSubjects = RevokedSubjects.NONE;
   volatile Map<Integer, ContentTag> contentTags = Map.of();
   volatile Map<Integer, List<Endpoint>> endpointsByNodeId = Map.of();

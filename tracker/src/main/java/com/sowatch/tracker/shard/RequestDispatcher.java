@@ -7,6 +7,7 @@ import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Signal;
+import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.RejectedException;
@@ -80,7 +81,9 @@ final class RequestDispatcher implements TrackerCodec.KeyCache {
       }
       case AuthorizedQuery(Credential credential, TitleStateQuery query) -> {
         boolean isStale = node.isPolicyStale();
-        ByteBuffer page = codec.sealPage(credential, node.titleStates.readPage(query, isStale));
+        TitleStateLog log =
+            query.id() == TitleStateQuery.SUBJECTS_ID ? node.subjectStates : node.titleStates;
+        ByteBuffer page = codec.sealPage(credential, log.readPage(query, isStale));
         sendAnswer(page, datagram.getDestination(), datagram);
       }
       case AuthenticSignal(Credential credential, Signal signal) -> {

@@ -23,9 +23,12 @@ import com.sowatch.protocol.Role;
 import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.ViewerIds;
+import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectionCause;
+import com.sowatch.protocol.auth.TicketSubjects;
 import com.sowatch.protocol.auth.TicketText;
 import com.sowatch.protocol.auth.TicketVerifier;
 import com.sowatch.source.net.RejectionLog;
@@ -91,6 +94,33 @@ class DataPlaneTest {
     cluster.close();
     cluster.startNodes();
     assertStateIsIntact(peer);
+  }
+
+  @Test
+  void serverTicketNamesItsViewerWhileThePolicyIsUnconfirmed() throws Exception {
+    startCluster(10_000);
+    long viewerId = ViewerIds.createSubjectKey(12_345);
+    var tag = new ContentTag(7L << 20);
+    try (var server = new TestClient(cluster.issueCredential(Role.SERVER, 1));
+        var viewer = new TestClient(cluster.issueCredential(Role.VIEWER, viewerId))) {
+      server.callLeader(cluster, Purpose.HEARTBEAT, TestClient.OFFER);
+      long expirySecond = Instant.now().getEpochSecond() + 600;
+      viewer.setAccessPass(
+          cluster
+              .keyRing
+              .deriveAccessKeys()
+              .createSigner()
+              .signPass(viewerId, TestClient.TITLE_ID, tag, expirySecond));
+      for (long ageMs : List.of(0L, 10_000L, 0L)) {
+        cluster.waitForLeader().dataPlane().setPolicy(ShardPolicy.DEFAULT, ageMs);
+
+        Reply reply = viewer.callLeader(cluster, Purpose.JOIN, null);
+
+        long subject = reply.list().assignments().getFirst().ticket().subject();
+        assertThat(TicketSubjects.findViewerId(subject)).isEqualTo(ageMs > 0 ? viewerId : 0);
+        assertThat(TicketSubjects.opensContent(subject, tag)).isTrue();
+      }
+    }
   }
 
   @Test
