@@ -16,7 +16,11 @@ import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.HoldingsUpdate;
+import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
@@ -103,7 +107,9 @@ class DataPlaneTest {
     var tag = new ContentTag(7L << 20);
     try (var server = new TestClient(cluster.issueCredential(Role.SERVER, 1));
         var viewer = new TestClient(cluster.issueCredential(Role.VIEWER, viewerId))) {
-      server.callLeader(cluster, Purpose.HEARTBEAT, TestClient.OFFER);
+      var titles = new Holding(0, RangeSet.of(TestClient.TITLE_ID, TestClient.TITLE_ID + 1));
+      var update = new HoldingsUpdate(0, 1, true, List.of(titles));
+      server.callLeader(cluster, Purpose.HEARTBEAT, new Offer(8_080, 4, 4, 0, 0, update));
       long expirySecond = Instant.now().getEpochSecond() + 600;
       viewer.setAccessPass(
           cluster
