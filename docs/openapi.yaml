@@ -444,7 +444,7 @@ paths:
     parameters:
       - {name: file, in: path, required: true, description: 'DIGEST.manifest.gz, or DIGEST.tree, which ends with the SHA-256 of the tree.', schema: {type: string}}
     put:
-      summary: Store a file of a title with origins on a majority of its trackers. It may be repeated, and needs no write headers. A file without a title is deleted after a day.
+      summary: Store a file of a title with origins on two trackers, in different zones if they answer. It may be repeated, and needs no write headers. A file without a title is deleted after a day.
       x-access: operator
       parameters:
         - {name: local, in: query, description: Between trackers only., schema: {type: boolean}}
@@ -1021,11 +1021,31 @@ paths:
       summary: Between trackers only. Fetch what follows a version.
       parameters:
         - {name: after, in: query, required: true, schema: {type: integer}}
+        - {name: term, in: query, description: A term that the answering tracker's history must have., schema: {type: integer}}
       responses:
         '200':
           description: OK
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         '204': {description: Nothing is newer.}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/maps/replica/history:
+    get:
+      summary: Between trackers only. The files of the retained versions.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/maps/replica/history/{kind}:
+    get:
+      summary: Between trackers only. Fetch one of those files.
+      parameters:
+        - {name: kind, in: path, required: true, schema: {type: string, enum: [snapshot, delta]}}
+        - {name: version, in: query, required: true, schema: {type: integer}}
+      responses:
+        '200':
+          description: OK
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: '#/components/responses/Error'}
   /alto/directory:
     get:

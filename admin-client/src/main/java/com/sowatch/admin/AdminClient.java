@@ -268,6 +268,11 @@ public final class AdminClient implements AutoCloseable {
     return clock;
   }
 
+  /** Returns the number of URLs that a request tries. */
+  public int countTrackers() {
+    return urls.size();
+  }
+
   List<URI> getUrls() {
     return urls;
   }
@@ -395,7 +400,8 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * Sends a request to each tracker in turn until one answers with a status other than 401 or 503.
+   * Sends a request to each tracker in turn until one answers with a status other than 401, 500 or
+   * 503.
    *
    * @param path the encoded path and query
    * @param customizer sets the method, body, headers and timeout; by default a GET without timeout
@@ -441,7 +447,7 @@ public final class AdminClient implements AutoCloseable {
         }
         isAuthenticated |= e instanceof HttpError;
         if (Thread.currentThread().isInterrupted()
-            || (e instanceof HttpError error && error.getStatus() != 503)) {
+            || (e instanceof HttpError error && !isTrackerFailure(error))) {
           throw e;
         }
         failures.add(target + ": " + ServiceRequests.describeFailure(e));
@@ -459,6 +465,11 @@ public final class AdminClient implements AutoCloseable {
     boolean isRejected = !isAuthenticated && 2 * rejectingUrls.size() >= urlCount;
     throw new HttpError(
         isRejected ? 401 : 503, "no tracker could answer (" + String.join("; ", failures) + ")");
+  }
+
+  /** Status 500 is any error that a route did not expect, such as one of its disk. */
+  private static boolean isTrackerFailure(HttpError error) {
+    return error.getStatus() == 500 || error.getStatus() == 503;
   }
 
   /** Like {@link #sendRequest(String, Consumer)}, to the one tracker at {@code url}. */

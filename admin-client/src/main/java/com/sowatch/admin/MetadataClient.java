@@ -14,7 +14,7 @@ public record MetadataClient(AdminClient admin) {
   /** A large tree goes to one tracker, and from there to two others. */
   public static final Duration WRITE_TIMEOUT = Duration.ofMinutes(2);
 
-  /** Returns once a majority of the file's trackers have synced {@code content}. */
+  /** Returns once two trackers have synced {@code content}. */
   public void storeFile(MetadataFile file, HttpRequest.BodyPublisher content) throws IOException {
     admin
         .sendRequest(file.getPath(), request -> request.PUT(content).timeout(WRITE_TIMEOUT))

@@ -34,6 +34,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class AdminClientTest {
@@ -115,15 +117,16 @@ class AdminClientTest {
     }
   }
 
-  @Test
-  void clientSkipsUnavailableTrackersButNotRefusals() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {500, 503})
+  void clientSkipsUnavailableTrackersButNotRefusals(int status) throws IOException {
     HttpService unavailable = startService(null);
     unavailable.addRoute(
         "GET",
         "/value",
         Access.PUBLIC,
         _ -> {
-          throw new HttpError(503, "starting");
+          throw new HttpError(status, "the disk has failed");
         });
     HttpService working = startService(null);
     working.addRoute("GET", "/value", Access.PUBLIC, call -> call.sendJson(7));

@@ -13,6 +13,10 @@ public final class ContentOptions {
       description = "A server's content directory. Default: SOWATCH_CONTENT_DIRECTORY.")
   @Nullable Path directory;
 
+  public @Nullable Path findDirectory() {
+    return directory;
+  }
+
   public Path requireDirectory() {
     if (directory == null) {
       throw new IllegalArgumentException(

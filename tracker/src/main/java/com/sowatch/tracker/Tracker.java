@@ -41,9 +41,11 @@ import com.sowatch.tracker.linux.CpuConfinement;
 import com.sowatch.tracker.linux.DeviceLossSampler;
 import com.sowatch.tracker.map.ControlMapCluster;
 import com.sowatch.tracker.map.MapService;
-import com.sowatch.tracker.metadata.MetadataRepair;
+import com.sowatch.tracker.metadata.CopyHealth;
+import com.sowatch.tracker.metadata.CopyRepair;
 import com.sowatch.tracker.metadata.MetadataReplicator;
 import com.sowatch.tracker.metadata.MetadataRoutes;
+import com.sowatch.tracker.metadata.MetadataScrubber;
 import com.sowatch.tracker.metadata.MetadataStore;
 import com.sowatch.tracker.report.SavingsReports;
 import com.sowatch.tracker.report.ViewingMetrics;
@@ -66,7 +68,6 @@ import org.slf4j.LoggerFactory;
 public final class Tracker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Tracker.class);
   private static final String IDENTITY_PURPOSE = "cluster";
-  private static final int MAX_METADATA_CALL_COUNT = 64;
 
   private final TrackerConfig config;
   private final KeyFile keys;
@@ -171,7 +172,7 @@ public final class Tracker implements AutoCloseable {
                 "catalogue", CatalogueMaintenance.STEP_INTERVAL, maintenance::runStep))
         .start();
     MetadataReplicator metadata = startMetadata(plane, adminClient, maps, http);
-    OriginHealth origins = startOriginHealth(plane, metadata, http);
+    OriginHealth origins = startOriginHealth(plane, metadata, maps, http);
     new CatalogueRoutes(plane, keys::getKeyRing, maintenance, metadata).addRoutes(http);
     var followers =
         new FollowerRoutes(config.clusterId(), plane.getStore(), keys::getKeyRing, maintenance);
@@ -233,17 +234,17 @@ public final class Tracker implements AutoCloseable {
       ControlPlane plane, AdminClient client, MapService maps, HttpService http) {
     var store = new MetadataStore(config.dataDirectory().resolve(MetadataStore.DIRECTORY_NAME));
     MetadataReplicator replicator = addPart(new MetadataReplicator(plane, store, client));
-    new MetadataRoutes(plane, store, replicator)
-        .addRoutes(http, handler -> maps.limitHandler(handler, MAX_METADATA_CALL_COUNT));
+    new MetadataRoutes(plane, store, replicator).addRoutes(http, maps);
+    RepeatingTask.Step scrub = new MetadataScrubber(store)::verifyFiles;
+    addPart(new RepeatingTask("metadata-scrub", MetadataScrubber.ROUND_INTERVAL, scrub)).start();
     return replicator;
   }
 
   private OriginHealth startOriginHealth(
-      ControlPlane plane, MetadataReplicator metadata, HttpService http) {
-    var repair = new MetadataRepair(plane, metadata);
-    addPart(new RepeatingTask("metadata-repair", MetadataRepair.STEP_INTERVAL, repair::runStep))
-        .start();
-    var health = new OriginHealth(plane, repair);
+      ControlPlane plane, MetadataReplicator metadata, MapService maps, HttpService http) {
+    CopyRepair repair = addPart(new CopyRepair(plane, metadata, maps));
+    repair.start();
+    var health = new OriginHealth(plane, new CopyHealth(plane, repair));
     health.addRoutes(http);
     return health;
   }

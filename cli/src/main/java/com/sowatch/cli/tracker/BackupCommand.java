@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
+import com.sowatch.http.HttpError;
 import com.sowatch.http.IdleWatchdog;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.io.FileMoves;
@@ -17,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
@@ -35,7 +37,7 @@ import picocli.CommandLine.Spec;
 /** Downloads a backup. */
 @Command(
     name = "backup",
-    description = "Save the catalogue, the policy and the maps to a file. It has no keys.")
+    description = "Save the catalogue, the policy and the maps to a file, which must stay secret.")
 public final class BackupCommand implements Callable<Integer> {
   private static final int DEFAULT_DAY_COUNT = 30;
 
@@ -85,7 +87,8 @@ public final class BackupCommand implements Callable<Integer> {
       long byteCount = Files.size(file);
       output.printResult(
           new Result(file.toString(), byteCount),
-          "wrote %s (%d bytes). Keep a copy of the key file too: a backup has no keys"
+          ("wrote %s (%d bytes). Keep it secret: it may hold credentials of ALTO servers, tokens of"
+                  + " origins and keys of titles. Keep a copy of the cluster's key file too")
               .formatted(file, byteCount));
       confirmBackup(client);
     }
@@ -110,17 +113,10 @@ public final class BackupCommand implements Callable<Integer> {
   /** {@code naming} returns the file's path for the backup's founding id. */
   private static Path downloadBackup(
       AdminClient client, Path directory, Function<String, Path> naming) throws IOException {
-    // Only its owner can read a temporary file. A subscription may hold a password.
+    // Only its owner can read a temporary file.
     Path partialFile = Files.createTempFile(directory.toRealPath(), ".backup", ".tmp");
-    try (InputStream body =
-            client
-                .sendRequest("/v1/backup", request -> request.timeout(IdleWatchdog.DEFAULT_TIMEOUT))
-                .body();
-        FileChannel channel = FileChannel.open(partialFile, StandardOpenOption.WRITE)) {
-      IdleWatchdog.guardInput(body, IdleWatchdog.DEFAULT_TIMEOUT)
-          .transferTo(Channels.newOutputStream(channel));
-      channel.force(true);
-      BackupArchive.Summary summary = BackupArchive.readSummary(partialFile);
+    try {
+      BackupArchive.Summary summary = downloadBestArchive(client, partialFile);
       Path file = naming.apply(summary.foundingId());
       checkAbsent(file);
       FileMoves.moveDurably(partialFile, file);
@@ -131,12 +127,60 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
+  /** A tracker may fail within its response, or be unable to read a manifest that others can. */
+  private static BackupArchive.Summary downloadBestArchive(AdminClient client, Path file)
+      throws IOException {
+    BackupArchive.Summary best = null;
+    IOException failure = null;
+    for (int attempt = 0; attempt < client.countTrackers(); attempt++) {
+      Path candidate = Files.createTempFile(requireNonNull(file.getParent()), ".backup", ".tmp");
+      try {
+        BackupArchive.Summary summary = downloadArchive(client, candidate);
+        if (best == null
+            || summary.incompleteTitleNames().size() < best.incompleteTitleNames().size()) {
+          Files.move(candidate, file, StandardCopyOption.ATOMIC_MOVE);
+          best = summary;
+        }
+        if (summary.incompleteTitleNames().isEmpty()) {
+          break;
+        }
+      } catch (HttpError e) {
+        failure = e; // Every tracker has been asked.
+        break;
+      } catch (IOException e) {
+        failure = new IOException("cannot download the backup: " + e.getMessage(), e);
+      } finally {
+        Files.deleteIfExists(candidate);
+      }
+      client.preferNextTracker();
+    }
+    if (best == null) {
+      throw requireNonNull(failure);
+    }
+    return best;
+  }
+
+  private static BackupArchive.Summary downloadArchive(AdminClient client, Path file)
+      throws IOException {
+    try (InputStream body =
+            client
+                .sendRequest("/v1/backup", request -> request.timeout(IdleWatchdog.DEFAULT_TIMEOUT))
+                .body();
+        FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      IdleWatchdog.guardInput(body, IdleWatchdog.DEFAULT_TIMEOUT)
+          .transferTo(Channels.newOutputStream(channel));
+      channel.force(true);
+    }
+    return BackupArchive.readSummary(file);
+  }
+
   /** Precedes the deletion of old backups, which may have the only copies of those manifests. */
   private static void checkManifests(Path file, List<String> incompleteNames) throws IOException {
     if (!incompleteNames.isEmpty()) {
       throw new IOException(
           ("wrote %s, but no tracker has the manifest of %d titles on origins, such as \"%s\"."
-                  + " Publish them again or delete them; until then, no old backup is deleted")
+                  + " Start the trackers that are down, or publish them again or delete them;"
+                  + " until then, no old backup is deleted")
               .formatted(file, incompleteNames.size(), incompleteNames.getFirst()));
     }
   }

@@ -6,12 +6,14 @@ import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.tracker.admin.ClusterRoutes;
 import com.sowatch.tracker.control.TrackerNode;
+import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -114,6 +116,11 @@ public final class NodeCommand {
     int completeCount = 0;
     while (true) {
       ClusterStatus status = client.getStatus();
+      if (state == TrackerNode.State.REMOVING && isComplete(status, nodeId, state)) {
+        // A tracker that is behind may never have heard of the node. This one is then current.
+        var _ = client.getJson(WriteGuard.BASE_PATH, Long.class);
+        status = client.getStatus();
+      }
       completeCount = isComplete(status, nodeId, state) ? completeCount + 1 : 0;
       // No move is due to a tracker that has missed a poll, although it may answer the next.
       boolean isConclusive =
@@ -124,8 +131,13 @@ public final class NodeCommand {
       }
       if (completeCount == 0 && System.nanoTime() - deadlineNs > 0) {
         throw new IOException(
-            "node %d is still changing after %d s; see `sowatch status`"
-                .formatted(nodeId, timeoutSeconds));
+            "node %d is still changing after %d s; see `sowatch status`%s"
+                .formatted(
+                    nodeId,
+                    timeoutSeconds,
+                    status.warnings().stream()
+                        .map(text -> "\n" + text)
+                        .collect(Collectors.joining())));
       }
       Thread.sleep(POLL_INTERVAL);
     }

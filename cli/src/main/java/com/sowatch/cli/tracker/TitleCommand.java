@@ -96,7 +96,7 @@ public final class TitleCommand {
     try (AdminClient client = admin.createClient()) {
       List<TreePublisher.Result> results =
           TreePublisher.addTrees(
-              client, content.requireDirectory(), names == null ? List.of() : names);
+              client, content.findDirectory(), names == null ? List.of() : names);
       var table = new TextTable("ID", "NAME", "RESULT");
       for (TreePublisher.Result result : results) {
         table.addRow(

@@ -13,7 +13,9 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,29 +33,52 @@ class DrainCompletionTest {
             List.of(
                 createStatus(state, role, spareHealth, leaderId),
                 createStatus("draining", "follower", "ready", 2)));
+
+    awaitChange(statuses, 1, TrackerNode.State.DRAINING);
+
+    assertThat(statuses).isEmpty();
+  }
+
+  @Test
+  void removalDoesNotEndOnTheStatusOfATrackerThatHasNotHeardOfTheNode() throws Exception {
+    ClusterStatus without = createStatus(List.of(createNode(4, "active", "ready")), "follower", 2);
+    ClusterStatus with = createStatus("removing", "follower", "ready", 2);
+    var statuses = new ConcurrentLinkedQueue<>(List.of(without, with, without, without));
+
+    awaitChange(statuses, 1, TrackerNode.State.REMOVING);
+
+    assertThat(statuses).isEmpty();
+  }
+
+  private static void awaitChange(
+      Queue<ClusterStatus> statuses, int nodeId, TrackerNode.State state) throws Exception {
     HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext(
-        "/v1/status",
+        "/v1/",
         exchange -> {
           try (exchange) {
+            boolean isStatus = exchange.getRequestURI().getPath().equals("/v1/status");
             exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(Json.toBytes(statuses.remove()));
+            exchange.getResponseBody().write(Json.toBytes(isStatus ? statuses.remove() : 0));
           }
         });
     server.start();
     URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     try (var client = new AdminClient(new AdminSettings(List.of(url), null), () -> "secret")) {
-      NodeCommand.awaitChange(client, 1, TrackerNode.State.DRAINING, 60);
+      NodeCommand.awaitChange(client, nodeId, state, 60);
     } finally {
       server.stop(0);
     }
-
-    assertThat(statuses).isEmpty();
   }
 
   private static ClusterStatus createStatus(
       String state, String role, String spareHealth, int leaderId) {
     var nodes = List.of(createNode(1, state, "ready"), createNode(4, "active", spareHealth));
+    return createStatus(nodes, role, leaderId);
+  }
+
+  private static ClusterStatus createStatus(
+      List<ClusterStatus.Node> nodes, String role, int leaderId) {
     var group =
         new ClusterStatus.Group(
             "shard-0", leaderId, -1, 1, Map.of(1, role), List.of(), 0, 0, Map.of());

@@ -6,14 +6,18 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
+import com.sowatch.admin.MetadataClient;
+import com.sowatch.admin.MetadataFile;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
+import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.map.MapClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -205,6 +209,7 @@ class MembershipFaultTest {
     LocalTracker ahead = cluster.getTracker(4);
     cluster.waitForStatus(s -> s.nodes().stream().allMatch(n -> n.mapVersion() == lostVersion));
     assertThat(readPolicy(ahead)).contains("copy_budget_percent=20");
+    String digest = storeManifest(ahead);
     ahead.stop();
     List<LocalTracker> voters = cluster.getTrackers().subList(0, 3);
     voters.forEach(LocalTracker::kill);
@@ -235,6 +240,24 @@ class MembershipFaultTest {
     }
     assertThat(readPolicy(voters.getFirst())).contains("copy_budget_percent=20");
     assertThat(exportCosts(maps)).contains(":60");
+    assertThat(new MetadataClient(cluster.getAdminClient()).fetchManifest(digest).getDigest())
+        .isEqualTo(digest);
+  }
+
+  /** Returns the digest. */
+  private String storeManifest(LocalTracker tracker) throws IOException {
+    Manifest manifest = Manifest.fromHashes(1, 1, new byte[Manifest.HASH_BYTES]);
+    byte[] content = new byte[manifest.compressEncoding().remaining()];
+    manifest.compressEncoding().get(content);
+    cluster
+        .getAdminClient()
+        .sendRequest(
+            tracker.getAdminUrl(),
+            MetadataFile.forManifest(manifest.getDigest()).getPath(),
+            request -> request.PUT(BodyPublishers.ofByteArray(content)))
+        .body()
+        .close();
+    return manifest.getDigest();
   }
 
   @Test

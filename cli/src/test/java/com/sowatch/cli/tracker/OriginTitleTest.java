@@ -147,11 +147,13 @@ class OriginTitleTest {
   void backupSucceedsOnceTheTitleWithADamagedManifestIsReplaced() throws Exception {
     publishFilm("");
     damageManifests();
+    await().atMost(TIMEOUT).until(() -> !single.client.getStatus().isReady());
     files.get(formatSegmentPath(0))[0] ^= 1;
     publishFilm("", "--replace");
 
     assertThat(single.runner.tryCommand("backup", directory.resolve("backup.zip")).status())
         .isZero();
+    await().atMost(TIMEOUT).until(() -> single.client.getStatus().isReady());
   }
 
   @Test
@@ -176,7 +178,6 @@ class OriginTitleTest {
   }
 
   @Test
-  @ExpectedFailure("truncated-backup")
   void foundingRouteRefusesATruncatedBackup() throws Exception {
     publishFilm("");
     Path backup = directory.resolve("backup.zip");

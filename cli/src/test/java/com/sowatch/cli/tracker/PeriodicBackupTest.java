@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class PeriodicBackupTest {
@@ -42,6 +44,8 @@ class PeriodicBackupTest {
 
       assertThat(listFiles(backups)).containsExactly(file);
       assertThat(readBackupTime(single)).isGreaterThanOrEqualTo(startSecond);
+      assertThat(single.runner.runCommand("backup", directory.resolve("single.zip")))
+          .contains("Keep it secret");
       single.restoreBackup(file);
       assertThat(single.runner.runCommand("policy", "show")).contains("server_price: 7");
     }
@@ -66,6 +70,18 @@ class PeriodicBackupTest {
     kept.addAll(writeHourlyBackups("empty", -100_000, 1, 1));
 
     assertThat(listFiles(directory)).containsAll(kept);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-100_000, 100_000})
+  void latestRunsAreKeptAfterTheClockWasWrong(int errorHours) throws IOException {
+    writeHourlyBackups("first", 0, 24, 1);
+    List<Path> files = new ArrayList<>(writeHourlyBackups("first", errorHours, 24, 1));
+    files.addAll(writeHourlyBackups("first", 48, 3, 1));
+
+    assertThat(listFiles(directory))
+        .filteredOn(file -> file.toString().endsWith(".zip"))
+        .containsExactlyInAnyOrderElementsOf(files.subList(3, 27));
   }
 
   private List<Path> writeHourlyBackups(String foundingId, int firstHour, int count, int dayCount)

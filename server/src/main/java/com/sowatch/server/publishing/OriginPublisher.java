@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * tree, and registers it. Repeating that with other origins moves the title.
  */
 public final class OriginPublisher implements AutoCloseable {
-  private static final int ATTEMPT_COUNT = 4;
+  static final int ATTEMPT_COUNT = 4;
 
   /** Gets the progress of hashing, on any thread. */
   @FunctionalInterface
@@ -204,7 +204,7 @@ public final class OriginPublisher implements AutoCloseable {
     }
   }
 
-  private static Path createTemporaryFile() throws IOException {
+  static Path createTemporaryFile() throws IOException {
     Path file = Files.createTempFile("sowatch-publish-", ".tmp");
     file.toFile().deleteOnExit();
     return file;

@@ -10,6 +10,7 @@ import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.protocol.content.TreeWriter;
 import com.sowatch.server.content.TreeStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,9 +30,15 @@ public final class TreePublisher {
 
   private TreePublisher() {}
 
-  /** {@code names} may be empty, for every title that is not deleted. */
-  public static List<Result> addTrees(AdminClient admin, Path contentDirectory, List<String> names)
-      throws IOException {
+  /**
+   * {@code names} may be empty, for every title that is not deleted. Titles on origins need no
+   * {@code contentDirectory}.
+   */
+  public static List<Result> addTrees(
+      AdminClient admin, @Nullable Path contentDirectory, List<String> names) throws IOException {
+    if (contentDirectory != null && !Files.isDirectory(contentDirectory)) {
+      throw new NoSuchFileException(contentDirectory.toString());
+    }
     List<CatalogueEntry> entries =
         selectEntries(admin, names).stream()
             .filter(entry -> TreeWriter.needsTree(entry.title().pieceBytes()))
@@ -39,15 +46,11 @@ public final class TreePublisher {
     List<Result> results = new ArrayList<>();
     Map<String, TreeRoot> trees = new HashMap<>();
     long batchStartNs = System.nanoTime();
-    try (var lock = new StagingLock(contentDirectory)) {
+    try (StagingLock lock = contentDirectory == null ? null : new StagingLock(contentDirectory)) {
       for (CatalogueEntry entry : entries) {
         String error = null;
         try {
-          trees.put(
-              entry.manifestDigest(),
-              TreeStore.buildTree(contentDirectory, entry, lock.getRunId()));
-        } catch (NoSuchFileException _) {
-          error = "it is not in " + contentDirectory;
+          trees.put(entry.manifestDigest(), buildTree(admin, entry, contentDirectory, lock));
         } catch (IOException e) {
           error = e.getMessage();
         }
@@ -63,6 +66,26 @@ public final class TreePublisher {
       }
     }
     return results;
+  }
+
+  /** Reads the title from {@code directory}, or else from its origin. */
+  private static TreeRoot buildTree(
+      AdminClient admin, CatalogueEntry entry, @Nullable Path directory, @Nullable StagingLock lock)
+      throws IOException {
+    TreeRoot localTree = null;
+    String problem = "it has no origin; pass --content-directory";
+    if (directory != null && lock != null) {
+      try {
+        localTree = TreeStore.buildTree(directory, entry, lock.getRunId());
+      } catch (NoSuchFileException _) {
+        problem = "it is not in " + directory;
+      }
+    }
+    TreeRoot tree = localTree != null ? localTree : OriginTreePublisher.publishTree(admin, entry);
+    if (tree == null) {
+      throw new IOException(problem);
+    }
+    return tree;
   }
 
   private static List<CatalogueEntry> selectEntries(AdminClient admin, List<String> names)

@@ -1,5 +1,7 @@
 package com.sowatch.tracker.admin;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.io.ByteStreams;
 import com.sowatch.admin.MetadataFile;
 import com.sowatch.tracker.control.ControlBackup;
@@ -7,6 +9,7 @@ import com.sowatch.tracker.map.MapBackup;
 import com.sowatch.tracker.map.MapService;
 import com.sowatch.tracker.metadata.MetadataReplicator;
 import com.sowatch.tracker.metadata.MetadataStore;
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,13 +21,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
 import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 
@@ -72,7 +78,7 @@ public final class BackupArchive {
     }
   }
 
-  /** Omits a manifest only if every tracker lacks it. Leaves {@code output} open. */
+  /** Omits the manifests that no tracker supplies. Leaves {@code output} open. */
   static void writeArchive(
       byte[] table,
       MapService.Snapshot snapshot,
@@ -89,30 +95,56 @@ public final class BackupArchive {
       snapshot.content().writeTo(archive);
     }
     archive.setLevel(Deflater.NO_COMPRESSION);
-    for (String digest : manifestDigests) {
-      MetadataFile file = MetadataFile.forManifest(digest);
-      byte[] manifest = metadata.loadManifest(file);
-      if (manifest != null) {
-        archive.putNextEntry(new ZipEntry(formatEntryName(file)));
-        archive.write(manifest);
-      }
-    }
+    metadata.loadManifests(
+        manifestDigests,
+        (file, manifest) -> {
+          archive.putNextEntry(new ZipEntry(formatEntryName(file)));
+          archive.write(manifest);
+        });
     archive.finish();
     archive.flush();
   }
 
+  /**
+   * Throws {@link ZipException} or {@link java.io.EOFException} for a damaged archive. A stream of
+   * entries ends silently at a cut or at zeros, and no checksum covers their names, so they are
+   * compared with the central directory.
+   */
   static void extractArchive(InputStream input, Path directory) throws IOException {
-    var archive = new ZipInputStream(input);
-    // A file that this truncates fails its checksum.
-    InputStream content = ByteStreams.limit(archive, MAX_EXTRACTED_BYTES);
     Files.createDirectories(directory.resolve(MapBackup.DIRECTORY_NAME));
     Files.createDirectories(directory.resolve(MetadataStore.DIRECTORY_NAME));
+    // Only its owner can read a temporary file.
+    Path file = Files.createTempFile(directory, "backup", ".zip");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      ByteStreams.limit(input, MAX_EXTRACTED_BYTES).transferTo(output);
+    }
+    try (var listing = new ZipFile(file.toFile(), ISO_8859_1);
+        var archive =
+            new ZipInputStream(new BufferedInputStream(Files.newInputStream(file)), ISO_8859_1)) {
+      Set<String> names = listing.stream().map(ZipEntry::getName).collect(Collectors.toSet());
+      if (!extractEntries(archive, directory).equals(names)) {
+        throw new ZipException("the entries of the archive differ from its central directory");
+      }
+    } catch (IllegalArgumentException e) {
+      throw new ZipException("the name of an entry is damaged: " + e.getMessage());
+    }
+    Files.delete(file);
+  }
+
+  /** Returns the names of all entries. */
+  private static Set<String> extractEntries(ZipInputStream archive, Path directory)
+      throws IOException {
+    // A file that this truncates fails its checksum.
+    InputStream content = ByteStreams.limit(archive, MAX_EXTRACTED_BYTES);
+    Set<String> names = new HashSet<>();
     for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+      names.add(entry.getName());
       if (ENTRY_NAME.matcher(entry.getName()).matches()) {
         Files.copy(
             content, directory.resolve(entry.getName()), StandardCopyOption.REPLACE_EXISTING);
       }
     }
+    return names;
   }
 
   private static String formatEntryName(MetadataFile file) {

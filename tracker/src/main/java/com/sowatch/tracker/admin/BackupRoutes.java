@@ -15,6 +15,7 @@ import com.sowatch.tracker.control.ClusterFounder;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
+import com.sowatch.tracker.control.TrackerNode;
 import com.sowatch.tracker.control.WriteHeaders;
 import com.sowatch.tracker.map.MapBackup;
 import com.sowatch.tracker.map.MapService;
@@ -75,7 +76,7 @@ public final class BackupRoutes {
         "POST",
         FoundingClient.PATH,
         Access.OPERATOR,
-        maps.limitHandler(
+        maps.limitWriter(
             Routes.reportUnavailability(call -> call.sendJson(foundCluster(call))), 1));
     Routes.addWriteRoute(
         http, "PUT", CONFIRMATION_PATH, control.getStore(), (_, _) -> recordBackup());
@@ -98,12 +99,24 @@ public final class BackupRoutes {
         });
   }
 
-  /** Without this, a request to an empty tracker would wait for a control leader. */
+  /**
+   * A request to an empty tracker would wait for a control leader. A removed one knows no leader
+   * and no longer gets files, so it only names the members.
+   */
   private void checkMembership(HttpCall call) throws HttpError {
-    if (!control.getLayout().hasValue()
-        && Stream.of(FoundingClient.PATH, MapService.REPLICATION_PATH, MetadataFile.PATH)
-            .noneMatch(call.getRequestTarget()::startsWith)) {
-      throw new HttpError(503, ControlPlane.UNINITIALIZED_PROBLEM);
+    String target = call.getRequestTarget();
+    if (!control.getLayout().hasValue()) {
+      if (Stream.of(FoundingClient.PATH, MapService.REPLICATION_PATH, MetadataFile.PATH)
+          .noneMatch(target::startsWith)) {
+        throw new HttpError(503, ControlPlane.UNINITIALIZED_PROBLEM);
+      }
+      return;
+    }
+    TrackerNode self = control.getLayout().getValue().nodes().get(control.getNodeId());
+    if (self != null
+        && self.state() == TrackerNode.State.REMOVED
+        && Stream.of("/v1/status", "/v1/trackers").noneMatch(target::startsWith)) {
+      throw new HttpError(503, "tracker " + self.id() + " has been removed; use another");
     }
   }
 
@@ -123,11 +136,6 @@ public final class BackupRoutes {
     try {
       call.checkQueryNames(List.of());
       WriteHeaders headers = WriteHeaders.fromCall(call, FoundingClient.BASE_PATH);
-      // On a hung disk the request would block, and the client try no other tracker.
-      String diskProblem = control.findDiskProblem();
-      if (!diskProblem.isEmpty()) {
-        throw new HttpError(503, "tracker " + control.getNodeId() + ": " + diskProblem);
-      }
       int firstByte = body.read();
       if (firstByte < 0) {
         return control.getFounder().foundCluster(headers, null);

@@ -143,8 +143,9 @@ public final class ClusterRoutes {
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       Future<FleetStatus> servers = executor.submit(fleet::collectStatus);
       Future<List<String>> texts = executor.submit(warnings::collectWarnings);
-      Future<OriginHealth.Summary> originSummary = executor.submit(origins::collectSummary);
       ClusterView view = control.collectView();
+      Future<OriginHealth.Summary> originSummary =
+          executor.submit(() -> origins.collectSummary(view));
       // An elected leader may be unable to commit, so only a commit proves that writes work.
       boolean canCommit =
           view.findLeader(view.layout().groups().getLast()) != null
@@ -175,7 +176,7 @@ public final class ClusterRoutes {
     if (!canCommit) {
       allWarnings.add("the control group commits nothing, so admin writes are refused");
     }
-    boolean areTrackersReady = canCommit && view.isReady();
+    boolean areTrackersReady = canCommit && view.isReady() && !originSummary.isCopying();
     CatalogueStatus catalogue = followers.getStatus();
     return new ClusterStatus(
         clusterId,

@@ -5,42 +5,41 @@ import com.google.common.cache.CacheBuilder;
 import com.sowatch.admin.OriginFaults;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
+import com.sowatch.tracker.control.ClusterView;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.NodeRpc;
-import com.sowatch.tracker.metadata.MetadataRepair;
+import com.sowatch.tracker.metadata.CopyHealth;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * What keeps titles with origins from playing: manifests that a tracker lacks, and the faults that
+ * What keeps titles with origins from playing: files that the trackers lack, and the faults that
  * account services report. Reports are repeated, so trackers keep them only in memory.
  */
 public final class OriginHealth {
   private static final NodeRpc.Method<OriginFaults, Boolean> RECORD =
       new NodeRpc.Method<>(
           "node.originFaults", OriginFaults.class, Boolean.class, Duration.ofSeconds(1));
-  private static final NodeRpc.Method<Boolean, String> DESCRIBE =
-      new NodeRpc.Method<>(
-          "node.missingManifests", Boolean.class, String.class, Duration.ofSeconds(1));
 
   private static final int MAX_WARNING_COUNT = 10;
   private static final int MAX_REPORTER_COUNT = 1_000;
 
-  record Summary(boolean isReady, List<String> warnings) {}
+  /** {@code isCopying} is that of {@link CopyHealth.Summary}. */
+  record Summary(boolean isReady, boolean isCopying, List<String> warnings) {}
 
   private final ControlPlane control;
-  private final MetadataRepair repair;
+  private final CopyHealth copies;
   private final Cache<String, List<OriginFaults.Fault>> faultsByReporter =
       CacheBuilder.newBuilder()
           .expireAfterWrite(OriginFaults.LIFETIME)
           .maximumSize(MAX_REPORTER_COUNT)
           .build();
 
-  public OriginHealth(ControlPlane control, MetadataRepair repair) {
+  public OriginHealth(ControlPlane control, CopyHealth copies) {
     this.control = control;
-    this.repair = repair;
+    this.copies = copies;
     control
         .getRpc()
         .registerHandler(
@@ -49,7 +48,6 @@ public final class OriginHealth {
               faultsByReporter.put(report.reporterId(), report.faults());
               return true;
             });
-    control.getRpc().registerHandler(DESCRIBE, _ -> describeMissingManifests());
   }
 
   public void addRoutes(HttpService http) {
@@ -77,27 +75,18 @@ public final class OriginHealth {
   }
 
   int countMissingManifests() {
-    return repair.countMissingManifests();
+    return copies.countMissingManifests();
   }
 
-  Summary collectSummary() throws InterruptedException {
-    List<String> warnings =
-        new ArrayList<>(control.getRpc().callNodes(listNodeIds(), DESCRIBE, true).values());
-    warnings.removeIf(String::isEmpty);
+  Summary collectSummary(ClusterView view) throws InterruptedException {
+    CopyHealth.Summary copySummary = copies.collectSummary(view);
+    List<String> warnings = new ArrayList<>(copySummary.warnings());
     List<OriginFaults.Fault> faults = listFaults();
     boolean isReady =
-        warnings.isEmpty() && faults.stream().allMatch(OriginFaults.Fault::hasOtherSource);
+        !copySummary.hasLostManifest()
+            && faults.stream().allMatch(OriginFaults.Fault::hasOtherSource);
     faults.stream().limit(MAX_WARNING_COUNT).forEach(fault -> warnings.add(fault.message()));
-    return new Summary(isReady, warnings);
-  }
-
-  private String describeMissingManifests() {
-    String name = repair.findMissingName();
-    return name == null
-        ? ""
-        : ("node %d lacks %d manifests, such as that of \"%s\". Remove no other tracker; if this"
-                + " stays, publish those titles again")
-            .formatted(control.getNodeId(), countMissingManifests(), name);
+    return new Summary(isReady, copySummary.isCopying(), warnings);
   }
 
   private List<Integer> listNodeIds() {

@@ -285,6 +285,10 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     return report != null && report.clientContact() == ClientContact.ISOLATED;
   }
 
+  boolean isRemoving(int nodeId) {
+    return layout.getNode(nodeId).state() == TrackerNode.State.REMOVING;
+  }
+
   boolean hasDiskFailure(int nodeId) {
     NodeReport report = reports.get(nodeId);
     return report != null && report.hasDiskFailure();

@@ -2,6 +2,7 @@ package com.sowatch.tracker.control;
 
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.replication.Replica;
@@ -32,6 +33,9 @@ public final class ControlPlane implements AutoCloseable {
   public static final String UNINITIALIZED_PROBLEM =
       "this tracker is empty and has found no cluster to join; run `sowatch cluster init` for a new"
           + " cluster, or `sowatch cluster init --from BACKUP` if every tracker was lost";
+
+  public static final String UNCHECKED_COPIES_PROBLEM =
+      "has not checked its manifests and map versions";
 
   static final String POLICY_KEY = "policy";
 
@@ -192,6 +196,40 @@ public final class ControlPlane implements AutoCloseable {
   /** Returns why this node's disk counts as failed, or an empty string. */
   public String findDiskProblem() {
     return diskProbe.findProblem();
+  }
+
+  /** Throws status 503 while the disk counts as failed, so that the client asks another tracker. */
+  public void checkDisk() throws HttpError {
+    String problem = findDiskProblem();
+    if (!problem.isEmpty()) {
+      throw new HttpError(503, "tracker " + getNodeId() + ": " + problem);
+    }
+  }
+
+  /** Returns the revision of the local copy of the control table. */
+  public long getControlRevision() {
+    return store.getCopy().getRevision();
+  }
+
+  /** Returns a random number that identifies the latest leader's term in the local table. */
+  public long getTermId() {
+    return TermHistory.fromTable(store.getCopy()).terms().getFirst().firstPosition();
+  }
+
+  /** Returns whether one of the local table's recent terms has {@code termId}. */
+  public boolean hasTerm(long termId) {
+    return TermHistory.fromTable(store.getCopy()).findRevision(termId) != null;
+  }
+
+  /** Returns the plan that the control leader last sent. */
+  public CopyPlan getCopyPlan() {
+    return reporter.copyPlan;
+  }
+
+  /** With a non-empty {@code problem}, this node is not ready. */
+  public void reportCopies(String problem, CopyPlan completedPlan) {
+    reporter.copyProblem = problem;
+    reporter.completedCopyPlan = completedPlan;
   }
 
   public void reportMapVersion(long mapVersion) {

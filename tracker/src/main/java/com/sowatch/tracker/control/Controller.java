@@ -54,6 +54,7 @@ final class Controller implements AutoCloseable {
   private UnusableReplicaDetector unusableReplicas;
   private VoterPlanner voterPlanner;
   private List<Integer> leaderHints = List.of();
+  private CopyPlan copyPlan = CopyPlan.NONE;
   private long term;
   private long nextPollMs = Long.MIN_VALUE;
   private long nextSuccessorPlanMs = Long.MIN_VALUE;
@@ -90,7 +91,7 @@ final class Controller implements AutoCloseable {
       beginTerm(openTerm, nowMs);
     }
     SortedMap<Integer, NodeReport> reports =
-        reporter.collectReports(layout.getValue().getMemberIds(), leaderHints);
+        reporter.pollNodes(layout.getValue().getMemberIds(), leaderHints, copyPlan);
     var view = new ClusterView(layout.getValue(), reports);
     leaderHints = view.findShardLeaderIds();
     nextPollMs = nowMs + POLL_INTERVAL_MS;
@@ -104,9 +105,11 @@ final class Controller implements AutoCloseable {
     }
     unusableReplicas.recordView(view, nowMs);
     String mapHead = store.getValue(ControlMapCluster.HEAD_KEY);
+    Set<Integer> failedIds = findFailedIds(view, nowMs);
+    copyPlan = copyPlan.updateMembers(view, failedIds, store.getCopy().getRevision());
     Layout planned =
-        new ReplicaPlanner(view, findFailedIds(view, nowMs), unusableReplicas::isUnusable)
-            .planLayout(ControlMapCluster.parseHeadVersion(mapHead))
+        new ReplicaPlanner(view, failedIds, unusableReplicas::isUnusable)
+            .planLayout(ControlMapCluster.parseHeadVersion(mapHead), copyPlan.isComplete(view))
             .withSuccessors(chooseSuccessors(view, nowMs));
     if (!planned.equals(view.layout())) {
       boolean keepsMembers = planned.nodes().equals(view.layout().nodes());
@@ -143,6 +146,7 @@ final class Controller implements AutoCloseable {
     term = openTerm;
     nextReachabilityCheckMs = nowMs + REACHABILITY_INTERVAL_MS;
     lastSeenMs.clear();
+    copyPlan = CopyPlan.NONE;
     observedAddition = null;
     splitPlanner = new SplitPlanner();
     unusableReplicas = new UnusableReplicaDetector(settings.replacementTimeout());

@@ -1,15 +1,18 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.admin.MetadataFile;
 import com.sowatch.admin.ReachedVersions;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.storage.DurableFiles;
 import com.sowatch.tracker.map.MapBackup;
+import com.sowatch.tracker.metadata.MetadataStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -92,19 +95,33 @@ public final class DivergedCopies {
 
   /** The table is written last, so that a directory that has it is complete. */
   private void saveBackup(Path directory) throws IOException {
-    Path mapDirectory = directory.resolve(MapBackup.DIRECTORY_NAME);
-    DurableFiles.createDirectories(mapDirectory);
-    try (Stream<Path> paths = Files.list(dataDirectory.resolve(MapBackup.DIRECTORY_NAME))) {
-      for (Path file : paths.filter(path -> !path.toString().endsWith(".tmp")).toList()) {
-        Path link = mapDirectory.resolve(file.getFileName());
-        if (Files.notExists(link)) {
+    DurableFiles.createDirectories(directory);
+    linkFiles(MapBackup.DIRECTORY_NAME, directory, name -> !name.endsWith(".tmp"));
+    linkFiles(
+        MetadataStore.DIRECTORY_NAME,
+        directory,
+        name -> name.endsWith(MetadataFile.MANIFEST_SUFFIX));
+    DurableFiles.writeAtomically(
+        directory.resolve(ControlBackup.FILE_NAME), TableFormat.encodeTable(copy.readAll()));
+  }
+
+  private void linkFiles(String subdirectoryName, Path backup, Predicate<String> nameFilter)
+      throws IOException {
+    Path source = dataDirectory.resolve(subdirectoryName);
+    if (Files.notExists(source)) {
+      return;
+    }
+    Path target = backup.resolve(subdirectoryName);
+    DurableFiles.createDirectories(target);
+    try (Stream<Path> paths = Files.list(source)) {
+      for (Path file : paths.toList()) {
+        Path link = target.resolve(file.getFileName());
+        if (nameFilter.test(file.getFileName().toString()) && Files.notExists(link)) {
           Files.createLink(link, file);
         }
       }
     }
-    DurableFiles.syncDirectory(mapDirectory);
-    DurableFiles.writeAtomically(
-        directory.resolve(ControlBackup.FILE_NAME), TableFormat.encodeTable(copy.readAll()));
+    DurableFiles.syncDirectory(target);
   }
 
   /** Clients may hold the copy's routing and map versions, so both rise above them. */

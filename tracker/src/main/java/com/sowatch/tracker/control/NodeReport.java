@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param isClockWrong see {@link ClockProbe}
  * @param isWarmingUp see {@link WarmUpPhase}
  * @param version of Sowatch; null from dc6fd203
+ * @param completedCopyPlan {@link CopyPlan#NONE} while it lacks a file; null from earlier releases
  */
 public record NodeReport(
     TrackerNode node,
@@ -47,7 +48,8 @@ public record NodeReport(
     List<Integer> unreachableShardIds,
     Boolean isClockWrong,
     Boolean isWarmingUp,
-    @Nullable String version) {
+    @Nullable String version,
+    @Nullable CopyPlan completedCopyPlan) {
   public NodeReport {
     // dc6fd203 sends none of these.
     otherFoundingNodeIds = Objects.requireNonNullElse(otherFoundingNodeIds, List.of());

@@ -20,6 +20,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Produces this node's {@link NodeReport}, and collects those of the others. */
 final class NodeReporter {
@@ -57,9 +58,12 @@ final class NodeReporter {
   volatile String termProblem = "";
   volatile List<Integer> keyIds = List.of();
   volatile boolean isStopping;
+  volatile String copyProblem = ControlPlane.UNCHECKED_COPIES_PROBLEM;
+  volatile CopyPlan copyPlan = CopyPlan.NONE;
+  volatile CopyPlan completedCopyPlan = CopyPlan.NONE;
 
-  /** {@code leaderHints} has the leader of each shard when the control leader asks. */
-  private record Request(List<Integer> leaderHints) {}
+  /** Only the control leader sends the leader of each shard, and a plan. */
+  private record Request(List<Integer> leaderHints, @Nullable CopyPlan copyPlan) {}
 
   NodeReporter(
       TrackerNode self,
@@ -87,6 +91,9 @@ final class NodeReporter {
             leaderHints = request.leaderHints;
             staleCopyDetector.recordPoll(MonotonicClock.readMs());
           }
+          if (request.copyPlan != null) {
+            copyPlan = request.copyPlan;
+          }
           return createReport();
         });
   }
@@ -94,7 +101,13 @@ final class NodeReporter {
   /** Returns the reports of the nodes that answer within a second. */
   SortedMap<Integer, NodeReport> collectReports(Collection<Integer> nodeIds, List<Integer> hints)
       throws InterruptedException {
-    return rpc.callNodes(nodeIds, REPORT, new Request(hints));
+    return rpc.callNodes(nodeIds, REPORT, new Request(hints, null));
+  }
+
+  /** Like {@link #collectReports}, for the control leader. */
+  SortedMap<Integer, NodeReport> pollNodes(
+      Collection<Integer> nodeIds, List<Integer> hints, CopyPlan plan) throws InterruptedException {
+    return rpc.callNodes(nodeIds, REPORT, new Request(hints, plan));
   }
 
   /**
@@ -185,7 +198,8 @@ final class NodeReporter {
         unreachableShardIds,
         !clockProbe.getProblem().isEmpty(),
         WarmUpPhase.PROCESS.isRunning(),
-        ProductVersion.CURRENT);
+        ProductVersion.CURRENT,
+        completedCopyPlan);
   }
 
   private boolean isCopyStale() {
@@ -235,6 +249,6 @@ final class NodeReporter {
             replica.groupId()
                 + (replica.detail().isEmpty() ? " has no leader" : ": " + replica.detail()))
         .findFirst()
-        .orElse(WarmUpPhase.PROCESS.isRunning() ? "warming up" : "");
+        .orElse(WarmUpPhase.PROCESS.isRunning() ? "warming up" : copyProblem);
   }
 }

@@ -44,9 +44,15 @@ final class ReplicaPlanner {
    * Like {@link #planLayout()}, for a cluster whose committed map version is {@code mapVersion}.
    */
   Layout planLayout(long mapVersion) {
+    return planLayout(mapVersion, true);
+  }
+
+  /** No node is retired unless the others have their copies; see {@link CopyPlan#isComplete}. */
+  Layout planLayout(long mapVersion, boolean areCopiesComplete) {
     for (TrackerNode node : layout.getMembers()) {
-      if (isRemoving(node.id())
+      if (view.isRemoving(node.id())
           && layout.countReplicas(node.id()) == 0
+          && areCopiesComplete
           && isMapRetained(mapVersion)) {
         layout = layout.withNode(node.withState(TrackerNode.State.REMOVED));
       }
@@ -60,17 +66,14 @@ final class ReplicaPlanner {
   /** Maps are outside Raft: a majority of the remaining members must have the committed version. */
   private boolean isMapRetained(long mapVersion) {
     List<Integer> memberIds = view.layout().getMemberIds();
-    List<Integer> remainingIds = memberIds.stream().filter(id -> !isRemoving(id)).toList();
+    List<Integer> remainingIds = memberIds.stream().filter(id -> !view.isRemoving(id)).toList();
     Predicate<Integer> hasMap = id -> view.getMapVersion(id) >= mapVersion;
     boolean isLost =
         memberIds.stream().noneMatch(hasMap)
             && memberIds.stream()
-                .allMatch(id -> view.isMapStale(id) || (isRemoving(id) && failedIds.contains(id)));
+                .allMatch(
+                    id -> view.isMapStale(id) || (view.isRemoving(id) && failedIds.contains(id)));
     return isLost || 2 * remainingIds.stream().filter(hasMap).count() > remainingIds.size();
-  }
-
-  private boolean isRemoving(int nodeId) {
-    return view.layout().getNode(nodeId).state() == TrackerNode.State.REMOVING;
   }
 
   /** A leader that removes itself causes an election, so it first hands over if it can. */

@@ -46,15 +46,19 @@ record AdminRoutes(
   void addRoutes(HttpService http, HandlerPool pool) {
     Access access = Access.OPERATOR;
     http.addRoute("GET", PATH, access, pool.wrapHandler(this::sendStatus));
-    http.addRoute("POST", PATH, access, pool.wrapHandler(this::handlePush));
+    http.addRoute("POST", PATH, access, wrapWriter(pool, this::handlePush));
     http.addRoute("GET", PATH + "/version", access, this::sendVersion);
     http.addRoute("GET", PATH + "/history", access, this::sendHistory);
     http.addRoute("GET", PATH + "/diff", access, pool.wrapHandler(this::sendDiff));
     http.addRoute("GET", PATH + "/export/{name}", access, pool.wrapHandler(this::sendExport));
-    http.addRoute("POST", PATH + "/revert", access, pool.wrapHandler(this::handleRevert));
-    http.addRoute("DELETE", PATH + "/feed", access, pool.wrapHandler(this::handleFeedRemoval));
+    http.addRoute("POST", PATH + "/revert", access, wrapWriter(pool, this::handleRevert));
+    http.addRoute("DELETE", PATH + "/feed", access, wrapWriter(pool, this::handleFeedRemoval));
     http.addRoute("PUT", PATH + "/subscription", access, this::handleFollow);
     http.addRoute("DELETE", PATH + "/subscription", access, this::handleUnfollow);
+  }
+
+  private HttpService.Handler wrapWriter(HandlerPool pool, HttpService.Handler handler) {
+    return pool.wrapWriter(handler, cluster::checkDisk);
   }
 
   /** A tracker that is cut off or behind answers 503, so that the client asks the next one. */
@@ -198,6 +202,7 @@ record AdminRoutes(
         // A retry gets its result without a read of the body, which is part of its identity.
         discardBody(body);
         request.guard().checkRetry(cluster::readLocalValues, "maps/" + sourceName);
+        new RequestResults(cluster).checkBody(request.id(), call.getBodyChecksum());
         call.sendJson(result);
       }
     } catch (IllegalArgumentException | HttpError e) {
@@ -325,7 +330,8 @@ record AdminRoutes(
         Objects.requireNonNullElse(findNumber(call, "request_id"), guard.hashRequest()),
         guard,
         findNumber(call, "if_version"),
-        message == null ? action : action + ": " + AltoException.sanitizeText(message));
+        message == null ? action : action + ": " + AltoException.sanitizeText(message),
+        call::getBodyChecksum);
   }
 
   static long getNumber(HttpCall call, String name) {

@@ -49,6 +49,16 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
     return plane.findFoundingId();
   }
 
+  @Override
+  public long getTermId() {
+    return plane.getTermId();
+  }
+
+  @Override
+  public boolean hasTerm(long termId) {
+    return plane.hasTerm(termId);
+  }
+
   private List<URI> listPeerUrls(Layout layout) {
     return layout.getMembers().stream()
         .filter(node -> node.id() != plane.getNodeId())
@@ -101,12 +111,12 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
   }
 
   @Override
+  public void checkDisk() throws HttpError {
+    plane.checkDisk();
+  }
+
+  @Override
   public WriteGuard createGuard(HttpCall call) throws IOException {
-    // Every change begins here. On a hung disk it would block, and the client try no other tracker.
-    String diskProblem = plane.findDiskProblem();
-    if (!diskProblem.isEmpty()) {
-      throw new HttpError(503, "tracker " + plane.getNodeId() + ": " + diskProblem);
-    }
     return callControlGroup(() -> WriteGuard.fromCall(call, plane.getStore()));
   }
 
@@ -180,11 +190,17 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
     }
 
     @Override
-    public List<URI> getPeerUrls() {
-      String layout = draft.getValue(ControlPlane.LAYOUT_KEY);
-      return layout == null
-          ? List.of()
-          : cluster.listPeerUrls(Json.MAPPER.readValue(layout, Layout.class));
+    public List<URI> getPeerUrls() throws HttpError {
+      String text = draft.getValue(ControlPlane.LAYOUT_KEY);
+      Layout layout = text == null ? null : Json.MAPPER.readValue(text, Layout.class);
+      int nodeId = cluster.plane.getNodeId();
+      if (layout == null
+          || layout.getMembers().stream()
+              .noneMatch(
+                  node -> node.id() == nodeId && node.adminUrl().equals(cluster.getOwnUrl()))) {
+        throw new HttpError(503, "tracker " + nodeId + " is not a member");
+      }
+      return cluster.listPeerUrls(layout);
     }
   }
 }

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.map;
 
 import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
@@ -24,7 +25,8 @@ public interface MapCluster {
     /** Like {@link #claimSource}, also for the sources that no version has yet. */
     void claimAllSources(WriteGuard guard);
 
-    List<URI> getPeerUrls();
+    /** Throws status 503 unless this tracker is a member, since its own copy counts too. */
+    List<URI> getPeerUrls() throws HttpError;
   }
 
   /** One attempt at a transaction. */
@@ -40,6 +42,12 @@ public interface MapCluster {
 
   /** Returns null while this tracker is empty. */
   @Nullable String findFoundingId();
+
+  /** Identifies the latest control leader's term that this tracker knows of. */
+  long getTermId();
+
+  /** Returns false for a term of another history, and for one that this tracker has yet to see. */
+  boolean hasTerm(long termId);
 
   boolean isControlLeader();
 
@@ -65,6 +73,9 @@ public interface MapCluster {
 
   /** Returns whether the local replica is following a leader's changes now. */
   boolean isFollowingLeader();
+
+  /** Throws status 503 while this tracker's disk counts as failed. */
+  void checkDisk() throws HttpError;
 
   WriteGuard createGuard(HttpCall call) throws IOException;
 

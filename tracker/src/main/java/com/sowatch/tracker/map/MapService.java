@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -46,6 +47,7 @@ public final class MapService implements AutoCloseable {
   private final CandidateReceiver receiver;
   private final MapSynchronizer synchronizer;
   private final MapPublisher publisher;
+  private final HistoryRepair historyRepair;
   private final Subscriptions subscriptions;
   private final PinnedVersions pins;
   private final AtomicInteger backupCount = new AtomicInteger();
@@ -69,6 +71,7 @@ public final class MapService implements AutoCloseable {
     receiver = new CandidateReceiver(store, replica);
     publisher = new MapPublisher(store, replica, cluster, peerClient, executor);
     synchronizer = new MapSynchronizer(replica, receiver, cluster, peerClient, publisher);
+    historyRepair = new HistoryRepair(store, replica, cluster, peerClient, publisher);
     subscriptions = new Subscriptions(cluster);
     pins =
         new PinnedVersions(() -> replica.getActive().sources(), Runtime.getRuntime().maxMemory());
@@ -80,13 +83,12 @@ public final class MapService implements AutoCloseable {
     // Separate pools, so that no kind of request can starve another.
     new AdminRoutes(cluster, store, replica, publisher, updater, subscriptions, pins)
         .addRoutes(http, new HandlerPool(executor, 16));
-    new ReplicaRoutes(replica, receiver, cluster, peerClient).addRoutes(http, executor);
+    new ReplicaRoutes(store, replica, receiver, cluster, peerClient).addRoutes(http, executor);
     new AltoRoutes(replica, synchronizer, pins)
         .addRoutes(http, new HandlerPool(executor, 16), new HandlerPool(executor, 16));
     repeatOnChange("activation", 200, synchronizer::activateHead);
     repeatTask("catch-up", 100, synchronizer::fetchUpdates);
     repeatTask("health", 100, () -> synchronizer.reportHealth(publisher.getStorageProblem()));
-    repeatTask("repair", 2_000, () -> synchronizer.repairHistory(store));
     repeatOnChange("subscriptions", 500, this::updateFollowers);
     repeatOnChange("renumbering", 1_000, this::renumberAfterRecovery);
     repeatOnChange("cost-rules", 1_000, publisher::republishAmbiguousCosts);
@@ -100,6 +102,21 @@ public final class MapService implements AutoCloseable {
   /** Runs up to {@code maxCallCount} calls of a handler that reads or writes whole maps. */
   public HttpService.Handler limitHandler(HttpService.Handler handler, int maxCallCount) {
     return new HandlerPool(executor, maxCallCount).wrapHandler(handler);
+  }
+
+  /** Like {@link #limitHandler}, and answers with status 503 once the disk counts as failed. */
+  public HttpService.Handler limitWriter(HttpService.Handler handler, int maxCallCount) {
+    return new HandlerPool(executor, maxCallCount).wrapWriter(handler, cluster::checkDisk);
+  }
+
+  /**
+   * Copies the versions that this tracker lacks and another retains. Call it from one thread.
+   *
+   * @param failedUrls the members that count as retaining nothing if they do not answer
+   * @return what is still missing, or an empty string
+   */
+  public String copyHistory(Set<URI> failedUrls) throws IOException, InterruptedException {
+    return historyRepair.copyHistory(failedUrls);
   }
 
   /** Returns a version at least as new as any that was committed before the call. */

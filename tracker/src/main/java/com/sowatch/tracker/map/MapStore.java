@@ -1,6 +1,5 @@
 package com.sowatch.tracker.map;
 
-import com.google.common.primitives.Longs;
 import com.sowatch.http.HttpError;
 import com.sowatch.replication.storage.DurableFiles;
 import java.io.EOFException;
@@ -18,11 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +40,6 @@ final class MapStore {
   private final NavigableMap<Long, MapFile> snapshots = new TreeMap<>();
   private final NavigableMap<Long, MapFile> deltas = new TreeMap<>();
   private final SequencedMap<String, MapFile> stagedByTag = new LinkedHashMap<>();
-  private final NavigableSet<Long> damagedVersions = new TreeSet<>();
 
   MapStore(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
@@ -83,13 +79,9 @@ final class MapStore {
     return file.isSnapshot() ? snapshots : deltas;
   }
 
-  private void quarantineFile(Path path, IOException cause) throws IOException {
+  private static void quarantineFile(Path path, IOException cause) throws IOException {
     LOG.error("Map file {} is unreadable and is renamed to .corrupt: {}", path, cause.toString());
     String name = path.getFileName().toString();
-    Long version = Longs.tryParse(name.substring(0, name.indexOf('.')));
-    if (version != null) {
-      damagedVersions.add(version);
-    }
     if (Files.exists(path)) {
       Files.move(path, path.resolveSibling(name + ".corrupt"), StandardCopyOption.ATOMIC_MOVE);
     }
@@ -116,31 +108,48 @@ final class MapStore {
     return false;
   }
 
-  /**
-   * Returns the versions up to {@code lastVersion} that a corrupt file has removed from the
-   * history.
-   */
-  synchronized List<Long> listDamagedVersions(long lastVersion) {
-    damagedVersions.removeIf(version ->
-        !findChain(version).isEmpty()
-            || (snapshots.size() == RETAINED_SNAPSHOT_COUNT && version < snapshots.firstKey()));
-    return List.copyOf(damagedVersions.headSet(lastVersion, true));
+  /** Returns the version below which the retention deletes files, or 0. */
+  synchronized long findFirstRetainedVersion() {
+    return snapshots.size() >= RETAINED_SNAPSHOT_COUNT ? snapshots.firstKey() : 0;
   }
 
-  /** Adds another tracker's {@code snapshot} of {@code version} to the history. */
-  void repairVersion(long version, InputStream snapshot) throws IOException {
+  /** Adds a file of another tracker's history. Call {@link #trimHistory} after the last one. */
+  void addHistoryFile(HistoryEntry entry, InputStream content) throws IOException {
     Path path = createTemporaryFile();
     try {
-      MapFile file = MapFile.receiveFile(snapshot, path);
+      MapFile file = MapFile.receiveFile(content, path);
       file.checkChecksum();
-      if (file.info().version() != version) {
-        throw new IOException(
-            "received version " + file.info().version() + "; expected " + version);
+      if (!HistoryEntry.fromFile(file).equals(entry)) {
+        throw new IOException("received " + HistoryEntry.fromFile(file) + "; expected " + entry);
       }
-      commitFile(file);
+      syncFile(path);
+      synchronized (this) {
+        addFile(file);
+      }
     } finally {
       Files.deleteIfExists(path);
     }
+  }
+
+  /**
+   * Applies the retention. A snapshot with which this tracker has caught up would displace an older
+   * one, so it is deleted once a short chain of deltas yields its version.
+   */
+  synchronized void trimHistory() throws IOException {
+    for (long version : List.copyOf(snapshots.keySet())) {
+      Long nextVersion = snapshots.higherKey(version);
+      List<MapFile> chain = new ArrayList<>(findChain(version - 1));
+      if (deltas.containsKey(version) && (version == 1 || !chain.isEmpty())) {
+        chain.addAll(
+            deltas
+                .subMap(version, nextVersion == null ? Long.MAX_VALUE : nextVersion + 1)
+                .values());
+        if (!isChainLong(chain)) {
+          Files.deleteIfExists(Objects.requireNonNull(snapshots.remove(version)).path());
+        }
+      }
+    }
+    deleteOldVersions();
   }
 
   /** Returns the latest version that the files yield. Other trackers supply any that was lost. */
@@ -182,10 +191,34 @@ final class MapStore {
   synchronized List<VersionInfo> listVersions() {
     NavigableMap<Long, MapFile> files = new TreeMap<>(deltas);
     files.putAll(snapshots);
-    return files.values().stream()
-        .map(MapFile::info)
-        .filter(info -> !findChain(info.version()).isEmpty())
+    List<VersionInfo> infos = new ArrayList<>();
+    for (MapFile file : files.values()) {
+      long previousVersion = infos.isEmpty() ? 0 : infos.getLast().version();
+      if (file.isSnapshot() || file.info().version() == previousVersion + 1) {
+        infos.add(file.info());
+      }
+    }
+    return infos;
+  }
+
+  /** Returns the files of the retained versions, oldest first, and a snapshot before its delta. */
+  synchronized List<HistoryEntry> listHistory() {
+    return listVersions().stream()
+        .flatMap(info -> Stream.of(findSnapshot(info.version()), findDelta(info.version())))
+        .filter(Objects::nonNull)
+        .map(HistoryEntry::fromFile)
         .toList();
+  }
+
+  /** Includes the deltas that lack their base. */
+  synchronized List<VersionInfo> listFileInfos() {
+    return Stream.concat(deltas.values().stream(), snapshots.values().stream())
+        .map(MapFile::info)
+        .toList();
+  }
+
+  synchronized @Nullable MapFile findSnapshot(long version) {
+    return snapshots.get(version);
   }
 
   synchronized @Nullable MapFile findDelta(long version) {
@@ -220,14 +253,24 @@ final class MapStore {
   void commitFile(MapFile file) throws IOException {
     syncFile(file.path());
     synchronized (this) {
-      long version = file.info().version();
-      String name = version + (file.isSnapshot() ? ".snapshot" : ".delta");
-      getIndex(file).put(version, renameFile(file, name));
-      deleteFiles(stagedByTag, version);
-      if (snapshots.size() > RETAINED_SNAPSHOT_COUNT) {
-        deleteFiles(snapshots, snapshots.firstKey());
-        deleteFiles(deltas, snapshots.firstKey());
+      addFile(file);
+      deleteFiles(stagedByTag, file.info().version());
+      if (file.isSnapshot()) {
+        deleteOldVersions();
       }
+    }
+  }
+
+  private void addFile(MapFile file) throws IOException {
+    long version = file.info().version();
+    String name = version + (file.isSnapshot() ? ".snapshot" : ".delta");
+    getIndex(file).put(version, renameFile(file, name));
+  }
+
+  private void deleteOldVersions() throws IOException {
+    while (snapshots.size() > RETAINED_SNAPSHOT_COUNT) {
+      deleteFiles(snapshots, snapshots.firstKey());
+      deleteFiles(deltas, snapshots.firstKey());
     }
   }
 
@@ -236,14 +279,7 @@ final class MapStore {
    */
   void compactHistory(MapVersion version) throws IOException {
     List<MapFile> chain = findChain(version.getVersion());
-    long deltaByteCount = 0;
-    for (MapFile file : chain.stream().skip(1).toList()) {
-      deltaByteCount += Files.size(file.path());
-    }
-    if ((chain.isEmpty() && version.getVersion() > 0)
-        || chain.size() > MAX_DELTAS_PER_SNAPSHOT
-        || (deltaByteCount > MIN_DELTA_BYTES_PER_SNAPSHOT
-            && deltaByteCount > Files.size(chain.getFirst().path()))) {
+    if ((chain.isEmpty() && version.getVersion() > 0) || isChainLong(chain)) {
       Path path = createTemporaryFile();
       try (var output = DurableFiles.openSyncedOutput(path)) {
         MapFile.writeVersion(version.info(), null, version.getContent(), output);
@@ -252,6 +288,16 @@ final class MapStore {
         Files.deleteIfExists(path);
       }
     }
+  }
+
+  private static boolean isChainLong(List<MapFile> chain) throws IOException {
+    long deltaByteCount = 0;
+    for (MapFile file : chain.stream().skip(1).toList()) {
+      deltaByteCount += Files.size(file.path());
+    }
+    return chain.size() > MAX_DELTAS_PER_SNAPSHOT
+        || (deltaByteCount > MIN_DELTA_BYTES_PER_SNAPSHOT
+            && deltaByteCount > Files.size(chain.getFirst().path()));
   }
 
   private static void deleteFiles(Map<?, MapFile> index, long lastVersion) throws IOException {

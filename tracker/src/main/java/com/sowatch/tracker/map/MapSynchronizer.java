@@ -100,7 +100,8 @@ final class MapSynchronizer {
     try {
       boolean hasAdvanced = true;
       while (hasAdvanced) {
-        try (InputStream update = peerClient.fetchUpdate(peer, replica.getActive().getVersion())) {
+        try (InputStream update =
+            peerClient.fetchUpdateOfOwnHistory(peer, replica.getActive().getVersion())) {
           hasAdvanced = update != null && replica.receiveUpdate(update);
         }
       }
@@ -130,21 +131,6 @@ final class MapSynchronizer {
         activeVersion < awaitedVersion && (!hasBeenCurrent || nowNs - awaitedDeadlineNs >= 0)
             ? "has map version %d of %d%s".formatted(activeVersion, headVersion, lastFailure)
             : otherProblem);
-  }
-
-  /** Asks one random peer for each version whose file was found corrupt. */
-  void repairHistory(MapStore store) {
-    List<URI> peers = cluster.getPeerUrls();
-    if (peers.isEmpty()) {
-      return;
-    }
-    for (long version : store.listDamagedVersions(replica.getActive().getVersion())) {
-      try (InputStream snapshot = peerClient.fetchSnapshot(selectPeer(peers), version)) {
-        store.repairVersion(version, snapshot);
-      } catch (IOException e) {
-        LOG.debug("Cannot repair map version {}: {}", version, e.toString());
-      }
-    }
   }
 
   private static URI selectPeer(List<URI> peers) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +47,12 @@ final class MapUpdater {
    *
    * @param expectedVersion if not null, the update applies only while this version is current
    */
-  record Request(long id, WriteGuard guard, @Nullable Long expectedVersion, String description) {}
+  record Request(
+      long id,
+      WriteGuard guard,
+      @Nullable Long expectedVersion,
+      String description,
+      LongSupplier bodyChecksum) {}
 
   private final MapPublisher publisher;
   private final MapReplica replica;
@@ -218,7 +224,7 @@ final class MapUpdater {
         throw new HttpError(409, "this request was already published under another request_id");
       }
     }
-    RequestResults.putResult(table, info);
+    RequestResults.putResult(table, info, request.bodyChecksum().getAsLong());
   }
 
   private static void checkExpectedVersion(@Nullable Long expectedVersion, MapVersion base)

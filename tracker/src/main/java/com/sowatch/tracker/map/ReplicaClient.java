@@ -5,6 +5,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.IdleWatchdog;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.replication.transport.FoundingGuard;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 record ReplicaClient(AdminClient client, MapCluster cluster) {
   static final String CANDIDATE_PATH = MapService.REPLICATION_PATH + "candidate";
   static final String UPDATE_PATH = MapService.REPLICATION_PATH + "update";
+  static final String HISTORY_PATH = MapService.REPLICATION_PATH + "history";
   static final Duration STAGE_TIMEOUT = Duration.ofSeconds(60);
 
   private static final String FOUNDING_ID_HEADER = "Sowatch-Founding-Id";
@@ -80,10 +83,21 @@ record ReplicaClient(AdminClient client, MapCluster cluster) {
 
   /** Returns a committed delta or snapshot that follows {@code version}, or null if none does. */
   @Nullable InputStream fetchUpdate(URI peer, long version) throws IOException {
+    return fetchUpdate(peer, "?after=" + version);
+  }
+
+  /**
+   * Like {@link #fetchUpdate(URI, long)}; status 409 if the peer's maps may be of a lost history.
+   */
+  @Nullable InputStream fetchUpdateOfOwnHistory(URI peer, long version) throws IOException {
+    return fetchUpdate(peer, "?after=" + version + "&term=" + cluster.getTermId());
+  }
+
+  private @Nullable InputStream fetchUpdate(URI peer, String query) throws IOException {
     // The timeout applies to each wait, since a snapshot may take long on a slow link.
     HttpResponse<InputStream> response =
         IdleWatchdog.runWithTimeout(
-            FETCH_TIMEOUT, () -> sendRequest(peer, UPDATE_PATH + "?after=" + version, _ -> {}));
+            FETCH_TIMEOUT, () -> sendRequest(peer, UPDATE_PATH + query, _ -> {}));
     if (response.statusCode() == 204) {
       response.body().close();
       return null;
@@ -110,11 +124,27 @@ record ReplicaClient(AdminClient client, MapCluster cluster) {
     }
   }
 
-  /** Returns a snapshot of a version in the history of {@code peer}. */
-  InputStream fetchSnapshot(URI peer, long version) throws IOException {
-    String path = UPDATE_PATH + "?after=" + (version - 1) + "&version=" + version;
+  /** Returns {@link MapStore#listHistory} of {@code peer}; nothing from an earlier release. */
+  List<HistoryEntry> listHistory(URI peer) throws IOException {
+    try (InputStream body = fetchBody(peer, HISTORY_PATH, FETCH_TIMEOUT)) {
+      return List.of(Json.MAPPER.readValue(body.readAllBytes(), HistoryEntry[].class));
+    } catch (HttpError e) {
+      if (e.getStatus() != 404 && e.getStatus() != OTHER_FOUNDING_STATUS) {
+        throw e;
+      }
+      return List.of();
+    }
+  }
+
+  InputStream fetchHistoryFile(URI peer, HistoryEntry entry) throws IOException {
+    String kind = entry.isSnapshot() ? "snapshot" : "delta";
+    return fetchBody(
+        peer, HISTORY_PATH + "/" + kind + "?version=" + entry.info().version(), STAGE_TIMEOUT);
+  }
+
+  private InputStream fetchBody(URI peer, String path, Duration timeout) throws IOException {
     return IdleWatchdog.guardInput(
-        sendRequest(peer, path, request -> request.timeout(STAGE_TIMEOUT)).body(), FETCH_TIMEOUT);
+        sendRequest(peer, path, request -> request.timeout(timeout)).body(), FETCH_TIMEOUT);
   }
 
   /** Refuses a caller of another founding, whose version numbers name other maps. */

@@ -1,6 +1,5 @@
 package com.sowatch.tracker.metadata;
 
-import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import com.sowatch.admin.MetadataFile;
 import com.sowatch.http.Access;
@@ -9,51 +8,55 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.map.MapService;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Stores and serves {@link MetadataFile}s, for publishers, followers and other trackers. */
 public record MetadataRoutes(
     ControlPlane control, MetadataStore store, MetadataReplicator replicator) {
   private static final int MAX_RANGE_BYTES = 1 << 20;
+  private static final int MAX_CALL_COUNT = 64;
 
-  /** {@code limiter} moves a handler, which may block on the disk, to a bounded pool of threads. */
-  public void addRoutes(HttpService http, UnaryOperator<HttpService.Handler> limiter) {
+  /** The handlers may block on the disk, so they run on bounded pools of {@code maps}. */
+  public void addRoutes(HttpService http, MapService maps) {
     String pattern = MetadataFile.PATH + "{file}";
-    http.addRoute("PUT", pattern, Access.OPERATOR, limiter.apply(this::receiveFile));
-    http.addRoute("GET", pattern, Access.ACCOUNT, limiter.apply(this::sendFile));
+    http.addRoute(
+        "PUT", pattern, Access.OPERATOR, maps.limitWriter(this::receiveFile, MAX_CALL_COUNT));
+    http.addRoute(
+        "GET", pattern, Access.ACCOUNT, maps.limitHandler(this::sendFile, MAX_CALL_COUNT));
   }
 
   private void receiveFile(HttpCall call) throws IOException, InterruptedException {
     MetadataFile file = parseFile(call);
-    store.storeFile(file, call.getRequestBody());
-    if (!isLocal(call)) {
-      replicator.replicateFile(file);
+    if (isLocal(call)) {
+      replicator.storeLocally(file, call.getRequestBody());
+    } else {
+      replicator.storeFile(file, call.getRequestBody());
     }
     call.sendJson(Map.of());
   }
 
   private void sendFile(HttpCall call) throws IOException {
     MetadataFile file = parseFile(call);
-    byte[] bytes;
-    if (!file.isTree()) {
-      bytes = isLocal(call) ? store.readManifest(file) : replicator.loadManifest(file);
-    } else if (isLocal(call) && call.getQueryParameter("offset") == null) {
-      sendWholeTree(call, file);
-      return;
-    } else {
-      bytes = readTreeBytes(call, file);
+    try {
+      if (file.isTree() && isLocal(call) && call.getQueryParameter("offset") == null) {
+        sendWholeTree(call, file);
+        return;
+      }
+      byte[] bytes = file.isTree() ? readTreeBytes(call, file) : readManifest(call, file);
+      if (bytes == null) {
+        throw describeMissingFile(file);
+      }
+      call.sendBytes(200, "application/octet-stream", bytes);
+    } catch (IOException e) {
+      throw e instanceof HttpError ? e : replicator.describeDiskError("read", file, e);
     }
-    if (bytes == null) {
-      throw describeMissingFile(file);
-    }
-    call.sendBytes(200, "application/octet-stream", bytes);
   }
 
   private void sendWholeTree(HttpCall call, MetadataFile file) throws IOException {
@@ -64,14 +67,16 @@ public record MetadataRoutes(
     }
   }
 
+  private byte @Nullable [] readManifest(HttpCall call, MetadataFile file) throws IOException {
+    return isLocal(call) ? store.readManifest(file) : replicator.loadManifest(file);
+  }
+
   private byte @Nullable [] readTreeBytes(HttpCall call, MetadataFile file) throws IOException {
     long offset = parseNumber(call, "offset", Long.MAX_VALUE / 2);
     int length = (int) parseNumber(call, "length", MAX_RANGE_BYTES);
-    try {
-      return MoreFiles.asByteSource(store.resolvePath(file)).slice(offset, length).read();
-    } catch (NoSuchFileException _) {
-      return isLocal(call) ? null : replicator.fetchTreeBytes(file, offset, length);
-    }
+    return isLocal(call)
+        ? store.readTreeBytes(file, offset, length)
+        : replicator.loadTreeBytes(file, offset, length);
   }
 
   /** An empty tracker takes only the copies of a restore. */

@@ -8,20 +8,24 @@ import com.sowatch.admin.MetadataFile;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.io.FileMoves;
+import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +46,9 @@ public final class MetadataStore {
 
   private final Path directory;
 
+  /** They stay until a good copy replaces them, since a read error may be temporary. */
+  private final Set<MetadataFile> damagedFiles = ConcurrentHashMap.newKeySet();
+
   /** The directory is created with the first file, so that an empty tracker has no data. */
   public MetadataStore(Path directory) {
     this.directory = directory;
@@ -49,54 +56,143 @@ public final class MetadataStore {
 
   /** Throws status 400 for content that is not the file's, and 507 if the disk is nearly full. */
   void storeFile(MetadataFile file, InputStream content) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      Files.createDirectories(directory);
-      FileMoves.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+    if (!(file.isTree() ? writeFile(file, content) : writeManifest(file, content))) {
+      throw new HttpError(400, "the content of " + file.getName() + " does not match its hash");
     }
-    FileStore disk = Files.getFileStore(directory);
-    long freeBytes = disk.getUsableSpace() - Math.min(RESERVED_BYTES, disk.getTotalSpace() / 10);
+    syncDirectory();
+  }
+
+  /** A registration sends the manifest again, which then needs neither a write nor space. */
+  private boolean writeManifest(MetadataFile file, InputStream content) throws IOException {
+    byte[] bytes = content.readNBytes(MetadataFile.MAX_MANIFEST_BYTES);
+    if (verifyFile(file) && isIntact(file, ByteSource.wrap(bytes))) {
+      Files.setLastModifiedTime(resolvePath(file), FileTime.from(Instant.now()));
+      return true;
+    }
+    return writeFile(file, new ByteArrayInputStream(bytes));
+  }
+
+  /**
+   * Returns false for content that is not the file's. The file is durable after the next {@link
+   * #syncDirectory}.
+   */
+  boolean writeFile(MetadataFile file, InputStream content) throws IOException {
+    long freeBytes = requireFreeBytes();
     long maxBytes =
         Math.min(freeBytes, file.isTree() ? MAX_TREE_BYTES : MetadataFile.MAX_MANIFEST_BYTES);
     // Only its owner can read a temporary file. It may contain a title's keys.
     Path partial = Files.createTempFile(directory, ".", ".tmp");
     try (FileChannel output = FileChannel.open(partial, StandardOpenOption.WRITE)) {
-      if (maxBytes <= 0
-          || ByteStreams.limit(content, maxBytes).transferTo(Channels.newOutputStream(output))
-              == maxBytes) {
+      if (ByteStreams.limit(content, maxBytes).transferTo(Channels.newOutputStream(output))
+          == maxBytes) {
         throw maxBytes == freeBytes
-            ? new HttpError(507, "the disk of " + directory + " is nearly full")
+            ? describeFullDisk()
             : new HttpError(413, file.getName() + " exceeds " + maxBytes + " bytes");
       }
       if (!isIntact(file, MoreFiles.asByteSource(partial))) {
-        throw new HttpError(400, "the content of " + file.getName() + " does not match its hash");
+        return false;
       }
       output.force(true);
-      FileMoves.moveDurably(partial, resolvePath(file));
+      Files.move(partial, resolvePath(file), StandardCopyOption.ATOMIC_MOVE);
+      damagedFiles.remove(file);
+      return true;
     } finally {
       Files.deleteIfExists(partial);
     }
+  }
+
+  /** Returns the space for new files; status 507 if there is none. */
+  long requireFreeBytes() throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(directory);
+      FileMoves.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+    }
+    // Unlike a FileStore, this does not parse the mount table.
+    File disk = directory.toFile();
+    long freeBytes = disk.getUsableSpace() - Math.min(RESERVED_BYTES, disk.getTotalSpace() / 10);
+    if (freeBytes <= 0) {
+      throw describeFullDisk();
+    }
+    return freeBytes;
+  }
+
+  private HttpError describeFullDisk() {
+    return new HttpError(507, "the disk of " + directory + " is nearly full");
+  }
+
+  void syncDirectory() throws IOException {
+    FileMoves.syncDirectory(directory);
   }
 
   Path resolvePath(MetadataFile file) {
     return directory.resolve(file.getName());
   }
 
-  /** Returns the verified file, or null. A damaged one is deleted, so that it is fetched again. */
+  /** Returns the verified file, or null if it is absent or has the wrong content. */
   byte @Nullable [] readManifest(MetadataFile file) throws IOException {
+    byte[] bytes;
     try {
-      byte[] bytes = Files.readAllBytes(resolvePath(file));
-      if (isIntact(file, ByteSource.wrap(bytes))) {
-        return bytes;
-      }
-      LOG.warn("deleting {}, which is damaged", resolvePath(file));
-      Files.deleteIfExists(resolvePath(file));
+      bytes = Files.readAllBytes(resolvePath(file));
+    } catch (NoSuchFileException _) {
+      damagedFiles.remove(file);
       return null;
+    } catch (IOException e) {
+      markDamaged(file, e.toString());
+      throw e;
+    }
+    return checkContent(file, ByteSource.wrap(bytes)) ? bytes : null;
+  }
+
+  /** Returns unverified bytes, or null if the tree is absent or known to be damaged. */
+  byte @Nullable [] readTreeBytes(MetadataFile file, long offset, int length) throws IOException {
+    try {
+      return damagedFiles.contains(file)
+          ? null
+          : MoreFiles.asByteSource(resolvePath(file)).slice(offset, length).read();
     } catch (NoSuchFileException _) {
       return null;
+    } catch (IOException e) {
+      markDamaged(file, e.toString());
+      throw e;
     }
   }
 
-  /** Includes the names of partial files. */
+  /** Returns whether the file is intact. Otherwise it counts as missing, and so is copied again. */
+  boolean verifyFile(MetadataFile file) {
+    try {
+      return file.isTree()
+          ? checkContent(file, MoreFiles.asByteSource(resolvePath(file)))
+          : readManifest(file) != null;
+    } catch (NoSuchFileException _) {
+      damagedFiles.remove(file);
+      return false;
+    } catch (IOException e) {
+      markDamaged(file, e.toString());
+      return false;
+    }
+  }
+
+  boolean isDamaged(MetadataFile file) {
+    return damagedFiles.contains(file);
+  }
+
+  private boolean checkContent(MetadataFile file, ByteSource content) throws IOException {
+    if (!isIntact(file, content)) {
+      markDamaged(file, "it does not match its hash");
+      return false;
+    }
+    damagedFiles.remove(file);
+    return true;
+  }
+
+  private void markDamaged(MetadataFile file, String cause) {
+    // An interrupt also fails a read.
+    if (!Thread.currentThread().isInterrupted() && damagedFiles.add(file)) {
+      LOG.warn("{} is damaged: {}", resolvePath(file), cause);
+    }
+  }
+
+  /** Includes the names of partial and damaged files. */
   Set<String> listNames() throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
       return paths
@@ -117,7 +213,7 @@ public final class MetadataStore {
     }
   }
 
-  private static boolean isIntact(MetadataFile file, ByteSource content) throws IOException {
+  static boolean isIntact(MetadataFile file, ByteSource content) throws IOException {
     if (file.isTree()) {
       long treeBytes = content.size() - Manifest.HASH_BYTES;
       return treeBytes > 0

@@ -24,6 +24,7 @@ abstract class ModelCluster {
   final Map<String, Integer> leaderIds = new HashMap<>();
   final Set<Integer> deadIds = new HashSet<>();
   final Map<Integer, Long> mapVersions = new HashMap<>();
+  final Map<Integer, CopyPlan> completedCopyPlans = new HashMap<>();
   final Map<String, Long> terms = new HashMap<>();
   final TransferPacer pacer = new TransferPacer();
   final Map<Integer, String> zones = new HashMap<>();
@@ -138,7 +139,8 @@ abstract class ModelCluster {
               unreachableShardIds.getOrDefault(node.id(), List.of()),
               wrongClockIds.contains(node.id()),
               warmingUpIds.contains(node.id()),
-              null));
+              null,
+              completedCopyPlans.get(node.id())));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);

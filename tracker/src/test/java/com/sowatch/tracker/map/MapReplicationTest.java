@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.http.HttpError;
@@ -22,7 +23,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -310,11 +313,43 @@ class MapReplicationTest {
     cluster.assertConverges(20, 22);
   }
 
+  @Test
+  void oldRequestIdWithAnotherBodyIsRefused() throws Exception {
+    sendRequestWithId(first);
+    for (int cost = 5; cost <= 15; cost++) {
+      first.pushCostPatch(cost);
+    }
+
+    assertThatThrownBy(() -> sendRequestWithId(second, 40)).hasMessageContaining("another body");
+  }
+
+  @Test
+  void trackerWithoutALeaderTakesNoMapOfAnotherHistory() throws Exception {
+    third.stopNode();
+    third.isMember = false;
+    first.pushCostPatch(4);
+    cluster.assertConverges(2, 4);
+    third.staleTable = Map.of();
+    third.termId = 1;
+    third.startNode();
+    var client = new ReplicaClient(third.admin, third);
+
+    assertThatThrownBy(() -> client.fetchUpdateOfOwnHistory(first.url, 1))
+        .hasMessageContaining("another history");
+    assertThat(third.getTopology().getVersion()).isOne();
+    third.termId = 0;
+    cluster.assertConverges(2, 4);
+  }
+
   private static void sendRequestWithId(Node node) throws IOException {
+    sendRequestWithId(node, 4);
+  }
+
+  private static void sendRequestWithId(Node node, int cost) throws IOException {
     node.admin
         .sendRequest(
             AdminRoutes.PATH + "?costs=full&request_id=4711",
-            request -> request.POST(createDocument(formatCosts(4), false).body()))
+            request -> request.POST(createDocument(formatCosts(cost), false).body()))
         .body()
         .close();
   }
@@ -367,6 +402,21 @@ class MapReplicationTest {
                   .pushMaps(null, createDocument(formatCosts(4), false), null, ChangeOptions.NONE)
                   .version())
           .isEqualTo(2);
+    }
+  }
+
+  @Test
+  void pushThatIsBlockedWhenTheDiskFailsIsPassedOn() throws Exception {
+    var latch = new CountDownLatch(1);
+    first.beforeTransaction =
+        () -> {
+          first.hasDiskFailure = true;
+          Uninterruptibles.awaitUninterruptibly(latch);
+        };
+    try {
+      assertThatThrownBy(() -> first.pushCostPatch(4)).hasMessageContaining("the disk has failed");
+    } finally {
+      latch.countDown();
     }
   }
 
@@ -490,6 +540,7 @@ class MapReplicationTest {
         new ChangeOptions(null, 100L, null));
     // A peer that is still at version 2 would send it.
     TestCluster.waitUntil(() -> second.getTopology().getVersion() == 100);
+    third.copiesHistory = false;
     third.startNode();
     cluster.assertConverges(100, 3);
 

@@ -10,8 +10,10 @@ import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Role;
+import com.sowatch.tracker.control.RepeatingTask;
 import com.sowatch.tracker.control.WriteGuard;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.MapClient.Document;
@@ -112,6 +114,9 @@ final class TestCluster implements AutoCloseable {
     final List<Topology> topologies = new CopyOnWriteArrayList<>();
     volatile URI url;
     volatile boolean isControlUnreachable;
+    volatile boolean hasDiskFailure;
+    volatile boolean copiesHistory = true;
+    volatile long termId;
     volatile boolean isMember = true;
     volatile String problem = "";
 
@@ -128,6 +133,7 @@ final class TestCluster implements AutoCloseable {
     AdminClient admin;
     MapClient client;
     private HttpService http;
+    RepeatingTask historyRepair;
 
     Node(int index, Path directory) {
       this.index = index;
@@ -147,12 +153,24 @@ final class TestCluster implements AutoCloseable {
       http.start();
       service = new MapService(directory, this, admin, topologies::add);
       service.start(http);
+      MapService started = service;
+      historyRepair =
+          new RepeatingTask(
+              "history",
+              Duration.ofMillis(200),
+              () -> {
+                if (copiesHistory && !isControlUnreachable) {
+                  started.copyHistory(Set.of());
+                }
+              });
+      historyRepair.start();
       http.addRoute("GET", WriteGuard.BASE_PATH, Access.OPERATOR, call -> call.sendJson(0));
     }
 
     void stopNode() {
       http.close();
       if (service != null) {
+        historyRepair.close();
         service.close();
         service = null;
       }
@@ -210,6 +228,16 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
+    public long getTermId() {
+      return termId;
+    }
+
+    @Override
+    public boolean hasTerm(long otherId) {
+      return otherId == termId;
+    }
+
+    @Override
     public void addListener(Runnable listener) {
       listeners.add(listener);
     }
@@ -249,6 +277,13 @@ final class TestCluster implements AutoCloseable {
     @Override
     public boolean hasConfirmedLocalValues() {
       return !isControlUnreachable;
+    }
+
+    @Override
+    public void checkDisk() throws HttpError {
+      if (hasDiskFailure) {
+        throw new HttpError(503, "the disk has failed");
+      }
     }
 
     /** Tests of guards need real trackers. */
