@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 public final class TitleFileSource {
   /** A file with such a name and without the magic is damaged, and is no media file either. */
   private static final Pattern NAME_PATTERN =
-      Pattern.compile("[0-9]+\\.title(\\..+\\.(quarantined|deleted))?");
+      Pattern.compile("[0-9]+\\.title(\\..+\\.(quarantined|deleted|discarded))?");
 
   private TitleFileSource() {}
 

@@ -122,6 +122,16 @@ class PublisherTest {
   }
 
   @Test
+  void damagedDiscardedFileIsNotTakenForMedia() throws IOException {
+    byte[] bytes = Files.readAllBytes(directory.resolve("content/0.title"));
+    bytes[0] ^= 1;
+    Path file = Files.write(directory.resolve("0.title.0123abcd.discarded"), bytes);
+    var request = new PublishRequest(file, "film", OptionalInt.empty(), OptionalDouble.empty());
+
+    assertThatThrownBy(() -> request.readSource(null)).hasMessageContaining("is damaged");
+  }
+
+  @Test
   void staleEntryDoesNotCountAsARegistration() throws IOException {
     isCopyStale = true;
     firstId = 1;
