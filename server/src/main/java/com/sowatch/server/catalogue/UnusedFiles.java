@@ -108,8 +108,10 @@ final class UnusedFiles {
       // While the catalogue has diverged, only a title with an unused path gets a file.
       if (!TitleSynchronizer.isComplete(record, file)
           && (file == null || !catalogue.isDiverged())) {
-        if (record.state() != TitleRecord.State.DELETED) {
+        if (record.isCurrent()) {
           missingEntries.put(record.entry().manifestDigest(), record.entry());
+        } else if (record.state() != TitleRecord.State.DELETED) {
+          missingEntries.putIfAbsent(record.entry().manifestDigest(), record.entry());
         }
         if (file != null && file.digest() != null) {
           mismatchedDigests.put(record.getId(), Objects.requireNonNull(file.digest()));
@@ -125,7 +127,7 @@ final class UnusedFiles {
     mismatchedDigests.forEach((titleId, digest) -> {
       CatalogueEntry entry = missingEntries.get(digest);
       if (entry != null && !copy.hasInactiveRecord(titleId, digest)) {
-        adoptFile(renamer.resolvePath(titleId), entry);
+        adoptFile(renamer.resolvePath(titleId), entry, false);
       }
     });
     try {
@@ -141,7 +143,9 @@ final class UnusedFiles {
         }
         CatalogueEntry entry = missingEntries.get(digestsByPath.getOrDefault(path, ""));
         if (entry != null) {
-          adoptFile(path, entry);
+          // A replaced title expires, and must not take the last copy of a discarded one with it.
+          TitleRecord record = copy.findFollowedRecord(entry.title().id());
+          adoptFile(path, entry, record == null || !record.isCurrent());
         }
       }
     } catch (IOException | RuntimeException e) {
@@ -149,8 +153,8 @@ final class UnusedFiles {
     }
   }
 
-  private void adoptFile(Path path, CatalogueEntry entry) {
-    startTask(path, () -> renamer.adoptFile(path, entry));
+  private void adoptFile(Path path, CatalogueEntry entry, boolean keepsSource) {
+    startTask(path, () -> renamer.adoptFile(path, entry, keepsSource));
   }
 
   private void startTask(Path path, FileTask task) {

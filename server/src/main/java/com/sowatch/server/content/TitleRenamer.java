@@ -85,17 +85,29 @@ public final class TitleRenamer {
     }
   }
 
-  /** Renames {@code path} to the title's file, if it has the content and the title lacks that. */
-  public void adoptFile(Path path, CatalogueEntry entry) throws IOException {
+  /**
+   * Renames {@code path} to the title's file, if it has the content and the title lacks that.
+   *
+   * @param keepsSource whether to link it instead, so that {@code path} outlasts the title
+   */
+  public void adoptFile(Path path, CatalogueEntry entry, boolean keepsSource) throws IOException {
     TitlePath target = TitlePath.fromEntry(directory, entry);
     try (var _ = acquireLock(entry.title().id())) {
       if (target.withPath(path).hasManifest() && !target.hasManifest()) {
         if (Files.exists(target.path(), LinkOption.NOFOLLOW_LINKS)) {
           target.quarantineFile();
         }
-        Files.move(path, target.path());
+        if (keepsSource) {
+          Files.createLink(target.path(), path);
+        } else {
+          Files.move(path, target.path());
+        }
         FileMoves.syncDirectory(directory);
-        LOGGER.info("Renamed {} to {}, whose content it has", path, target.path());
+        LOGGER.info(
+            "{} {} to {}, whose content it has",
+            keepsSource ? "Linked" : "Renamed",
+            path,
+            target.path());
       }
     }
   }

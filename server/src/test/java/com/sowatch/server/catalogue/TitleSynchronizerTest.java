@@ -214,6 +214,22 @@ class TitleSynchronizerTest {
   }
 
   @Test
+  void discardedFileOutlastsAReplacedTitleWithItsContent() throws Exception {
+    Path file = Files.move(writeFile(2, "film"), directory.resolve("2.title.1.discarded"));
+    addTitle(0, "film");
+    tracker.changeTitle(0, TitleRecord.State.AVAILABLE, 1);
+    CatalogueFollower follower = startFollower();
+    startSynchronizer(follower, _ -> false);
+    waitUntilFileExists(resolveFile(0));
+
+    tracker.changeTitle(0, TitleRecord.State.DELETED, 1);
+    follower.requestPoll(MockTracker.TIMEOUT);
+
+    await().atMost(MockTracker.TIMEOUT).until(() -> Files.notExists(resolveFile(0)));
+    assertThat(file).exists();
+  }
+
+  @Test
   void noCopyStartsForAFileThatIsNotScanned() throws IOException {
     addTitle(0, "film");
     tracker.unreportedIds.add(0);

@@ -111,7 +111,7 @@ class TitleCopierTest {
     TitleRenamer renamer = copier.createRenamer();
 
     for (CatalogueEntry entry : List.of(other, film)) {
-      renamer.adoptFile(directory.resolve("7.title"), entry);
+      renamer.adoptFile(directory.resolve("7.title"), entry, false);
     }
 
     assertThat(copier.hasFile(film, null)).isTrue();
