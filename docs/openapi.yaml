@@ -440,6 +440,18 @@ paths:
           description: OK
           content: {application/json: {schema: {type: boolean}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/intact-origins:
+    post:
+      summary: Confirm that an account service has hashed these titles on their origins. For 5 s, the titles that they replaced may then expire.
+      x-access: account
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/CatalogueEntry'}}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: boolean}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/metadata/{file}:
     parameters:
       - {name: file, in: path, required: true, description: 'DIGEST.manifest.gz, or DIGEST.tree, which ends with the SHA-256 of the tree.', schema: {type: string}}
@@ -1235,6 +1247,7 @@ components:
         record: {$ref: '#/components/schemas/TitleRecord'}
         signature: {type: string}
         write_ids: {type: array, items: {type: string}, description: 'The latest 16 writes to the title, oldest first.'}
+        origins: {$ref: '#/components/schemas/Origins'}
         is_served: {type: boolean, description: Whether a server has had this successor of a replaced title. Omitted if false.}
         keeps_file: {type: boolean, description: 'Whether an import has deleted or replaced the title, so that servers only rename its file. Omitted if false.'}
     CataloguePosition:
@@ -1259,6 +1272,7 @@ components:
         resolution_id: {type: string, description: 'Changes with each import, discard, restore and restart of all trackers.'}
         withdrawn_entries: {type: array, items: {$ref: '#/components/schemas/CatalogueEntry'}, description: The titles of withdrawn or deleted names that no record shows as such.}
         key_id: {type: integer}
+        includes_origins: {type: boolean, description: Whether the records have their origins. Release 0.4.0 omits both.}
         cluster_id: {type: string}
         sample_pass: {type: string, description: An expired access pass under the active key.}
         versions: {$ref: '#/components/schemas/ReachedVersions'}
@@ -1280,7 +1294,7 @@ components:
         follower_ids: {type: array, items: {type: string}}
         changes: {type: array, items: {type: string}}
         conflicts: {type: array, items: {type: string}, description: Why an import keeps only the withdrawals.}
-        commands: {type: array, items: {type: string}, description: 'Each repeats a write that an import leaves out, except a deletion or an undo.'}
+        commands: {type: array, items: {type: string}, description: 'Each repeats a write that an import leaves out, except a deletion or an undo, or stores the manifest of an adopted title with origins.'}
         enforcing_command: {type: [string, 'null'], description: Makes a reported withdrawal or deletion bind every follower that lacks it.}
     UnconfirmedFollower:
       type: object

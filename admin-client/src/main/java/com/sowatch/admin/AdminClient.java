@@ -240,6 +240,11 @@ public final class AdminClient implements AutoCloseable {
     sendUnguardedJson("POST", "/v1/catalogue/intact-titles", entries, Boolean.class);
   }
 
+  /** As {@link #confirmIntactTitles}, after hashing the titles on their origins. */
+  public void confirmIntactOrigins(List<CatalogueEntry> entries) throws IOException {
+    sendUnguardedJson("POST", "/v1/catalogue/intact-origins", entries, Boolean.class);
+  }
+
   /** Keeps new titles from taking an id up to the record's. Returns whether it is authentic. */
   public boolean reserveIds(SignedTitleRecord record) throws IOException {
     return sendUnguardedJson("POST", "/v1/catalogue/reservations", record, Boolean.class);

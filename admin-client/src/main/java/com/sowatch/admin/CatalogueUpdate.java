@@ -1,5 +1,7 @@
 package com.sowatch.admin;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     followers report again
  * @param withdrawnEntries the titles of withdrawn or deleted names that no record shows as such
  * @param keyId the key that signed the records
+ * @param includesOrigins false from a tracker of 92c502a9, whose records lack them
  * @param clusterId the configured {@code cluster_id}
  * @param samplePass an expired access pass under the active key
  * @param cursor where the next page starts; null on the last one
@@ -32,6 +35,7 @@ public record CatalogueUpdate(
     String resolutionId,
     Set<CatalogueEntry> withdrawnEntries,
     int keyId,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean includesOrigins,
     String clusterId,
     String samplePass,
     ReachedVersions versions,
@@ -50,6 +54,7 @@ public record CatalogueUpdate(
         last.resolutionId,
         last.withdrawnEntries,
         pages.getFirst().keyId,
+        pages.stream().allMatch(CatalogueUpdate::includesOrigins),
         last.clusterId,
         last.samplePass,
         last.versions,

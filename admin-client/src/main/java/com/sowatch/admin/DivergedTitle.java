@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param followerIds the first followers that reported them
  * @param changes how each record differs from the trackers'
  * @param conflicts why an import adopts only the withdrawals; empty if it adopts everything
- * @param commands each repeats a write that an import leaves out, except a deletion or an undo
+ * @param commands each repeats a write that an import leaves out, except a deletion or an undo, or
+ *     stores the manifest of an adopted title with origins
  * @param enforcingCommand if the trackers offer a title that these followers have withdrawn or
  *     deleted, the command that stops it on all others before a decision
  */

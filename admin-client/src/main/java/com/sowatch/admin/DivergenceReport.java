@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 
 /** Records of a follower that the catalogue does not include. */
 public record DivergenceReport(String followerId, List<SignedTitleRecord> records) {
@@ -24,16 +23,19 @@ public record DivergenceReport(String followerId, List<SignedTitleRecord> record
     Map<String, List<SignedTitleRecord>> recordsByName =
         records.stream().collect(Collectors.groupingBy(signed -> signed.record().entry().name()));
     List<List<SignedTitleRecord>> batches = new ArrayList<>();
+    int freeWeight = 0;
     for (List<SignedTitleRecord> nameRecords : recordsByName.values()) {
-      for (List<SignedTitleRecord> part :
-          nameRecords.stream()
-              .gather(Gatherers.windowFixed(SignedTitleRecord.MAX_BATCH_SIZE))
-              .toList()) {
-        if (batches.isEmpty()
-            || batches.getLast().size() + part.size() > SignedTitleRecord.MAX_BATCH_SIZE) {
+      if (nameRecords.stream().mapToInt(SignedTitleRecord::computeWeight).sum() > freeWeight) {
+        freeWeight = 0;
+      }
+      for (SignedTitleRecord signed : nameRecords) {
+        int weight = signed.computeWeight();
+        if (weight > freeWeight) {
           batches.add(new ArrayList<>());
+          freeWeight = SignedTitleRecord.MAX_BATCH_SIZE;
         }
-        batches.getLast().addAll(part);
+        batches.getLast().add(signed);
+        freeWeight -= weight;
       }
     }
     return batches;

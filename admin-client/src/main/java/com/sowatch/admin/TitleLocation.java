@@ -32,9 +32,13 @@ public record TitleLocation(
     this(entry, directory, servers, version, null, null, null);
   }
 
-  /** Returns whether a viewer could start the title. */
+  /** Returns whether a viewer has a source to try. An origin may be faulty. */
   public boolean hasSource() {
     return !servers.isEmpty() || origins != null;
+  }
+
+  public TitleLocation withVersion(long newVersion) {
+    return new TitleLocation(entry, directory, servers, newVersion, servedId, tree, origins);
   }
 
   public TitleLocation withServedId(@Nullable Integer newServedId) {

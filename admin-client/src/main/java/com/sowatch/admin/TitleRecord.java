@@ -9,7 +9,7 @@ import java.util.Locale;
  *     it has not been replaced
  * @param version 0 for a name's first title, else the Unix time in ms of the registration or of the
  *     latest change of state, so that those before and after a restore are ordered too. A
- *     replacement only increments it
+ *     replacement or a change of origins only increments it, and so outranks no lost withdrawal
  */
 public record TitleRecord(
     CatalogueEntry entry, State state, long deletionEpochSecond, long version) {

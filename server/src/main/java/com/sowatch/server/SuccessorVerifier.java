@@ -57,7 +57,7 @@ final class SuccessorVerifier {
     List<CatalogueEntry> confirmed = new ArrayList<>();
     blockedThreads.values().removeIf(thread -> !thread.isAlive());
     BitSet intactIds = content.getIntactTitleIds();
-    for (CatalogueEntry entry : TitleReport.findSuccessors(catalogue)) {
+    for (CatalogueEntry entry : catalogue.findSuccessors()) {
       FileVersion file = content.findVersion(entry.title().id());
       if (file == null || !intactIds.get(entry.title().id())) {
         continue;

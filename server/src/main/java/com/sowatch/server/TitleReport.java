@@ -6,11 +6,8 @@ import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.server.content.ContentDirectory;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 
 /** Selects the titles that a server reports: intact files whose digest the catalogue confirms. */
 final class TitleReport {
@@ -28,7 +25,7 @@ final class TitleReport {
 
   BitSet selectTitleIds(IntPredicate isUnavailable) {
     BitSet intactIds = content.getIntactTitleIds();
-    Set<CatalogueEntry> successors = findSuccessors(catalogue);
+    Set<CatalogueEntry> successors = catalogue.findSuccessors();
     var titleIds = new BitSet();
     for (int titleId : intactIds.stream().toArray()) {
       // Trackers list this server for their own title of that id, whatever has diverged.
@@ -49,26 +46,5 @@ final class TitleReport {
   /** Returns the size of the latest selection. For any thread. */
   int getTitleCount() {
     return titleCount;
-  }
-
-  /** Returns the titles that follow a replaced title of their name whose retention has ended. */
-  static Set<CatalogueEntry> findSuccessors(CatalogueFollower catalogue) {
-    long nowSecond = catalogue.readTrackerTime().getEpochSecond();
-    List<TitleRecord> records =
-        catalogue.getCopy().getFollowedRecords().stream()
-            .filter(record -> record.state() != TitleRecord.State.DELETED)
-            .toList();
-    Map<String, Integer> expiredIds =
-        records.stream()
-            .filter(record -> !record.isCurrent() && record.deletionEpochSecond() <= nowSecond)
-            .collect(
-                Collectors.toMap(record -> record.entry().name(), TitleRecord::getId, Math::min));
-    return records.stream()
-        .filter(record -> {
-          Integer expiredId = expiredIds.get(record.entry().name());
-          return expiredId != null && (record.isCurrent() || expiredId < record.getId());
-        })
-        .map(TitleRecord::entry)
-        .collect(Collectors.toSet());
   }
 }

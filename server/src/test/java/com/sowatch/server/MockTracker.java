@@ -19,6 +19,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.content.TitleOrigins;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -48,6 +49,7 @@ public final class MockTracker implements AutoCloseable {
 
   public final Set<TitleRecord> resolvedRecords = ConcurrentHashMap.newKeySet();
   public final Set<CatalogueEntry> withdrawnEntries = ConcurrentHashMap.newKeySet();
+  public final Map<TitleRecord, TitleOrigins> origins = new ConcurrentHashMap<>();
   public final Set<Integer> keptFileIds = ConcurrentHashMap.newKeySet();
   public final List<CataloguePoll> polls = new CopyOnWriteArrayList<>();
   public final List<CatalogueEntry> confirmedEntries = new CopyOnWriteArrayList<>();
@@ -57,6 +59,7 @@ public final class MockTracker implements AutoCloseable {
   public volatile String clusterId = "production";
   public volatile int keyId = 1;
   public volatile boolean isCurrent = true;
+  public volatile boolean includesOrigins = true;
   public volatile boolean isDown;
   public volatile Integer servedId;
   public volatile int serverId = 1;
@@ -156,6 +159,7 @@ public final class MockTracker implements AutoCloseable {
   /** A signature is the id of its key. */
   private SignedTitleRecord signRecord(TitleRecord record) {
     return new SignedTitleRecord(record, "" + keyId, writeIds.getOrDefault(record, List.of()))
+        .withOrigins(includesOrigins ? origins.get(record) : null)
         .withKeepsFile(keptFileIds.contains(record.getId()));
   }
 
@@ -177,6 +181,7 @@ public final class MockTracker implements AutoCloseable {
             "" + resolvedRecords.size(),
             Set.copyOf(withdrawnEntries),
             keyId,
+            includesOrigins,
             clusterId,
             "",
             new ReachedVersions(0, 0, ""),
@@ -222,6 +227,6 @@ public final class MockTracker implements AutoCloseable {
             record.version(),
             servedId,
             null,
-            null));
+            origins.get(record)));
   }
 }

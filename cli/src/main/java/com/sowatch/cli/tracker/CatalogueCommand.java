@@ -137,6 +137,14 @@ public final class CatalogueCommand {
     } finally {
       options.output.printResult(titles, formatTitles(action + "ed", titles) + summarize(titles));
     }
+    long repairCount =
+        titles.stream()
+            .filter(title -> title.conflicts().isEmpty() && !title.commands().isEmpty())
+            .count();
+    if (repairCount > 0) {
+      options.output.printWarning(
+          "titles on origins that may not play until you run their commands: " + repairCount);
+    }
     int remainingCount = fetchTitles(client).size();
     if (remainingCount > 0) {
       options.output.printWarning(

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.ClusterStatus;
+import com.sowatch.admin.RegistrationBatch;
+import com.sowatch.admin.TitleRegistration;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpError;
@@ -234,6 +236,20 @@ class AdminWriteTest {
           .extracting(policy -> policy.path("copy_budget_percent").asInt())
           .containsExactly(1, 2, 3, 4, 5, 6);
     }
+  }
+
+  @Test
+  void abandonedSplitDoesNotReverseALaterOneAfterAReplacement() throws IOException {
+    long baseRevision = single.client.getJson("/v1/revision", Long.class);
+    single.runner.runCommand("title", "split", "film", "--partitions", 2);
+    var successor = new TitleRegistration("film", "7".repeat(64), 5_000, 1_000, 2_000);
+    single.client.registerTitles(new RegistrationBatch(List.of(successor), 60));
+
+    assertConflict(
+        "PUT",
+        "/v1/titles/film/split",
+        BodyPublishers.ofString("{\"partition_count\": 2, \"hour_count\": 1}"),
+        baseRevision);
   }
 
   @Test

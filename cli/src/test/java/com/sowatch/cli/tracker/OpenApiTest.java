@@ -303,6 +303,8 @@ class OpenApiTest {
             .formatted(registration, "0".repeat(64), "1".repeat(64)));
     callRoute(
         "POST /v1/catalogue/intact-titles", new String(callRoute("GET /v1/titles", ""), UTF_8));
+    callRoute(
+        "POST /v1/catalogue/intact-origins", new String(callRoute("GET /v1/titles", ""), UTF_8));
     callRoute("POST /v1/viewer-verifications", "{'credential':'" + issueViewerCredential() + "'}");
     callRoute("PUT /v1/titles/film/split", "{'partition_count':2,'hour_count':1}");
     callRoutes(
@@ -352,6 +354,7 @@ class OpenApiTest {
              + "'origins':{'remote':{'urls':['http://localhost/film'],'allowed_hosts':[]}}}")
             .formatted(manifest.getDigest()));
     callRoutes("GET " + path, "GET /v1/titles/remote/location?address=127.0.0.1");
+    callRoute("POST /v1/catalogue/polls", "{'follower_id':'silent','position':null,'cursor':null}");
     callRoute(
         "POST /v1/origin-faults",
         "{'reporter_id':'a','faults':[{'message':'it has changed','has_other_source':true}]}");

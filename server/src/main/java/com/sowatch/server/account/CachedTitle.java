@@ -6,11 +6,16 @@ import com.sowatch.protocol.content.TreeRoot;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link LocationCache} knows of one title, and when it may ask the trackers again. */
+/**
+ * What a {@link LocationCache} knows of one title, and when it may ask the trackers again.
+ *
+ * @param pollNumber of the catalogue's latest poll when a tracker last named {@code version}
+ */
 record CachedTitle(
     CatalogueEntry entry,
     TitleServers servers,
     long version,
+    long pollNumber,
     @Nullable TreeRoot tree,
     @Nullable TitleOrigins origins,
     AtomicLong nextQueryMs) {

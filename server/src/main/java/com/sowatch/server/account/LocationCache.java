@@ -35,7 +35,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -64,9 +63,6 @@ final class LocationCache implements AutoCloseable {
   /** Covers the time that servers take to report a title that has just been published. */
   private static final int SERVER_WAIT_MS = 8_000;
 
-  /** Servers learn within this time that a withdrawal is undone. */
-  private static final int UNDO_HOLD_MS = 7_000;
-
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
   /** An answer without servers is shared for this long. */
@@ -85,13 +81,6 @@ final class LocationCache implements AutoCloseable {
   /** Saving takes at most this fraction of one core. */
   private static final int SAVE_TIME_DIVISOR = 20;
 
-  /** The servers before a withdrawal. They are usable for {@code version} from {@code usableMs}. */
-  private record FormerServers(TitleServers servers, long version, long usableMs) {
-    FormerServers(CachedTitle cached) {
-      this(cached.servers(), cached.version(), Long.MAX_VALUE);
-    }
-  }
-
   private record ServerKey(long serverId, AddressFamily family) {
     ServerKey(ServerAddress server) {
       this(server.serverId(), server.endpoint().getFamily());
@@ -101,15 +90,13 @@ final class LocationCache implements AutoCloseable {
   private final AdminClient admin;
   private final CatalogueFollower catalogue;
   private final LongSupplier clockMs;
+  private final LocationMerger merger;
 
   /** By name and then by id. */
   private final Map<String, NavigableMap<Integer, CachedTitle>> titles = new ConcurrentHashMap<>();
 
   /** For a replaced title, a later id that a server has had. Only its id selects it then. */
   private final Map<CatalogueEntry, Integer> servedIds = new ConcurrentHashMap<>();
-
-  /** A server that reaches no shard cannot report its titles again after an undo. */
-  private final Map<CatalogueEntry, FormerServers> formerServers = new ConcurrentHashMap<>();
 
   private final Map<TitleSelector, CompletableFuture<TitleLocation>> lookups =
       new ConcurrentHashMap<>();
@@ -149,6 +136,7 @@ final class LocationCache implements AutoCloseable {
     this.clockMs = clockMs;
     this.admin = admin;
     this.catalogue = catalogue;
+    merger = new LocationMerger(catalogue, clockMs);
     file = storedCopy == null ? null : new LocationFile(storedCopy);
     Set<TitleSelector> storedTitles = new HashSet<>();
     if (file != null) {
@@ -337,14 +325,15 @@ final class LocationCache implements AutoCloseable {
   }
 
   private TitleLocation createLocation(CachedTitle cached, long timeMs) {
-    return new TitleLocation(
-        cached.entry(),
-        Objects.requireNonNull(directory),
-        cached.servers().listServers(this::findLatestAddress, timeMs),
-        cached.version(),
-        servedIds.get(cached.entry()),
-        cached.tree(),
-        cached.origins());
+    return merger.applyFollowedOrigins(
+        new TitleLocation(
+            cached.entry(),
+            Objects.requireNonNull(directory),
+            cached.servers().listServers(this::findLatestAddress, timeMs),
+            cached.version(),
+            servedIds.get(cached.entry()),
+            cached.tree(),
+            cached.origins()));
   }
 
   private ServerAddress findLatestAddress(ServerAddress server) {
@@ -432,8 +421,13 @@ final class LocationCache implements AutoCloseable {
           title.titleId() == null
               ? admin.locateTitle(title.name(), viewerAddress)
               : admin.locateTitle(title.name(), title.titleId(), viewerAddress);
-      storeLocation(title.name(), location);
-      return location;
+      CachedTitle cached = storeLocation(title.name(), merger.applyFollowedOrigins(location));
+      // The cache may have later origins than this answer, and servers that it lacks.
+      return cached == null || cached.origins() == null
+          ? location
+          : createLocation(
+                  cached, location.servers().isEmpty() ? clockMs.getAsLong() : Long.MIN_VALUE)
+              .withServedId(location.servedId());
     } catch (IOException e) {
       if (e instanceof HttpError error && (error.getStatus() == 404 || error.getStatus() == 410)) {
         if (!isContradicted(title, error)) {
@@ -450,7 +444,7 @@ final class LocationCache implements AutoCloseable {
     Map<Integer, CachedTitle> selected = selectCachedTitles(title);
     if (!selected.isEmpty()) {
       List<CachedTitle> evicted = List.copyOf(selected.values());
-      evicted.forEach(this::retainFormerServers);
+      evicted.forEach(merger::retainFormerServers);
       selected.clear();
       evicted.forEach(cached -> servedIds.remove(cached.entry()));
       isChanged.set(true);
@@ -458,49 +452,10 @@ final class LocationCache implements AutoCloseable {
   }
 
   void discardDeletedTitles() {
-    formerServers
-        .keySet()
-        .removeIf(entry -> {
-          TitleRecord record = findRecord(entry);
-          return record == null
-              || !record.entry().equals(entry)
-              || record.state() == TitleRecord.State.DELETED;
-        });
+    merger.discardDeletedTitles();
   }
 
-  private void retainFormerServers(CachedTitle cached) {
-    formerServers.put(cached.entry(), new FormerServers(cached));
-  }
-
-  /** Returns what to cache instead of {@code old} for a {@code location} without servers. */
-  private @Nullable CachedTitle selectFallback(@Nullable CachedTitle old, TitleLocation location) {
-    if (old != null) {
-      if ((old.version() == location.version() && old.entry().equals(location.entry()))
-          || isReplaced(location.entry())) {
-        return old;
-      }
-      retainFormerServers(old); // They refuse the title until they learn of the undo.
-    }
-    long nowMs = clockMs.getAsLong();
-    FormerServers former =
-        formerServers.computeIfPresent(
-            location.entry(),
-            (_, known) ->
-                known.version() >= location.version()
-                    ? known
-                    : new FormerServers(known.servers(), location.version(), nowMs + UNDO_HOLD_MS));
-    return former == null || former.version() != location.version() || nowMs < former.usableMs()
-        ? null
-        : new CachedTitle(
-            location.entry(),
-            former.servers(),
-            location.version(),
-            location.tree(),
-            null,
-            new AtomicLong());
-  }
-
-  private void storeLocation(String name, TitleLocation location) {
+  private @Nullable CachedTitle storeLocation(String name, TitleLocation location) {
     TrackerDirectory previousDirectory = directory;
     directory = location.directory();
     boolean hasNewAddress =
@@ -518,34 +473,19 @@ final class LocationCache implements AutoCloseable {
     int titleId = location.entry().title().id();
     CachedTitle previous = titlesById.get(titleId);
     recordServedId(location, titlesById);
-    if (!location.hasSource()) {
-      if (titlesById.compute(titleId, (_, old) -> selectFallback(old, location)) != null
-          && previous == null) {
-        isChanged.set(true);
-      }
-    } else {
-      formerServers.remove(location.entry());
-      titlesById.compute(
-          titleId,
-          (_, old) ->
-              new CachedTitle(
-                  location.entry(),
-                  old == null || !old.entry().equals(location.entry())
-                      ? new TitleServers(servers, clockMs.getAsLong())
-                      : old.servers().mergeAnswer(servers, clockMs.getAsLong()),
-                  location.version(),
-                  location.tree(),
-                  location.origins(),
-                  old == null ? new AtomicLong() : old.nextQueryMs()));
-    }
+    CachedTitle stored =
+        titlesById.compute(titleId, (_, old) -> merger.mergeLocation(old, location, servers));
     if (hasNewAddress
-        || (previous != null && !Objects.equals(previous.tree(), location.tree()))
-        || !Objects.equals(previous == null ? null : previous.origins(), location.origins())
+        || (stored != null
+            && (previous == null
+                || !Objects.equals(previous.tree(), stored.tree())
+                || !Objects.equals(previous.origins(), stored.origins())))
         || !location.directory().equals(previousDirectory)
         || !new HashSet<>(previous == null ? List.of() : previous.servers().named())
             .containsAll(servers)) {
       isChanged.set(true);
     }
+    return stored;
   }
 
   private void recordServedId(TitleLocation location, Map<Integer, CachedTitle> titlesById) {
@@ -555,7 +495,7 @@ final class LocationCache implements AutoCloseable {
       // A lost title that has yielded to a lower id must not follow it after the next replacement.
       if (current != null
           && titleId > current.getId()
-          && isReplaced(cached.entry())
+          && merger.isReplaced(cached.entry())
           && servedIds.putIfAbsent(cached.entry(), current.getId()) == null) {
         isChanged.set(true);
       }
@@ -570,12 +510,6 @@ final class LocationCache implements AutoCloseable {
             isChanged.set(true);
           });
     }
-  }
-
-  /** A replacement changes the record's version too, but not its servers. */
-  private boolean isReplaced(CatalogueEntry entry) {
-    TitleRecord record = findRecord(entry);
-    return record != null && !record.isCurrent();
   }
 
   private @Nullable TitleRecord findRecord(CatalogueEntry entry) {

@@ -38,9 +38,9 @@ final class LocationWarmer {
   /** A query mostly waits for the next cycle of a serving thread. */
   private static final int CONCURRENT_QUERY_COUNT = 16;
 
-  private record Attempt(long timeMs, int retryIntervalMs) {}
+  private record Attempt(long timeMs, int retryIntervalMs, boolean hasServers) {}
 
-  private static final Attempt NO_ATTEMPT = new Attempt(Long.MIN_VALUE, 0);
+  private static final Attempt NO_ATTEMPT = new Attempt(Long.MIN_VALUE, 0, false);
 
   private final CatalogueFollower catalogue;
   private final LocationCache cache;
@@ -92,7 +92,10 @@ final class LocationWarmer {
     for (TitleSelector title : titles) {
       Attempt attempt = attempts.getOrDefault(title, NO_ATTEMPT);
       boolean isCached = cache.isCached(title);
-      if (nowMs >= attempt.timeMs() + (isCached ? MIN_REFRESH_AGE_MS : attempt.retryIntervalMs())) {
+      // A server may be about to report a title that has only origins so far.
+      int intervalMs =
+          isCached && attempt.hasServers() ? MIN_REFRESH_AGE_MS : attempt.retryIntervalMs();
+      if (nowMs >= attempt.timeMs() + intervalMs) {
         (isCached ? stale : missing).put(title, attempt.timeMs());
       }
     }
@@ -117,15 +120,18 @@ final class LocationWarmer {
             2L * attempts.getOrDefault(title, NO_ATTEMPT).retryIntervalMs(),
             ROUND_INTERVAL_MS,
             MAX_RETRY_INTERVAL_MS);
+    boolean hasServers = attempts.getOrDefault(title, NO_ATTEMPT).hasServers();
     try {
-      if (cache.fetchLocation(title, InetAddress.getLoopbackAddress()).hasSource()) {
+      hasServers =
+          !cache.fetchLocation(title, InetAddress.getLoopbackAddress()).servers().isEmpty();
+      if (hasServers) {
         retryIntervalMs = ROUND_INTERVAL_MS;
       }
       return true;
     } catch (HttpError e) {
       return e.getStatus() != 503;
     } finally {
-      attempts.put(title, new Attempt(clockMs.getAsLong(), retryIntervalMs));
+      attempts.put(title, new Attempt(clockMs.getAsLong(), retryIntervalMs, hasServers));
     }
   }
 }

@@ -23,6 +23,7 @@ import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.OriginAccess;
 import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.server.catalogue.OriginDownload;
 import com.sowatch.server.media.OriginPackage;
 import com.sowatch.server.origin.OriginSigner;
 import com.sowatch.source.http.PieceProtocol;
@@ -80,6 +81,7 @@ final class OriginRoutes implements AutoCloseable {
   private final MetadataCache metadata;
   private final OriginSigner signer;
   private final OriginMonitor monitor;
+  private final OriginVerifier verifier;
 
   /**
    * Signing a long title takes most of a second, for which a virtual thread would hold its carrier.
@@ -105,14 +107,10 @@ final class OriginRoutes implements AutoCloseable {
     this.revokedSubjects = revokedSubjects;
     metadata = new MetadataCache(admin);
     signer = new OriginSigner(config.originSigning());
+    var settings = OriginClient.Settings.fromTrustFile(config.originTrustFile());
+    verifier = new OriginVerifier(admin, catalogue, new OriginDownload.Settings(signer, settings));
     monitor =
-        new OriginMonitor(
-            admin,
-            followerId,
-            this::findCurrentLocation,
-            metadata,
-            signer,
-            OriginClient.Settings.fromTrustFile(config.originTrustFile()));
+        new OriginMonitor(admin, followerId, this::findCurrentLocation, metadata, signer, settings);
   }
 
   void addRoutes(HttpService http, AccountMetrics metrics) {
@@ -159,6 +157,7 @@ final class OriginRoutes implements AutoCloseable {
   @Override
   public void close() {
     monitor.close();
+    verifier.close();
     listExecutor.shutdownNow();
   }
 
@@ -322,7 +321,8 @@ final class OriginRoutes implements AutoCloseable {
   private @Nullable TitleLocation findCurrentLocation(CatalogueEntry entry)
       throws IOException, InterruptedException {
     TitleRecord record = catalogue.getEffectiveRecords().findRecord(entry);
-    return record != null && record.isCurrent() ? findLocation(entry) : null;
+    TitleLocation location = record != null && record.isCurrent() ? findLocation(entry) : null;
+    return location == null ? null : locations.removeOmittedServers(location);
   }
 
   private @Nullable TitleLocation findLocation(CatalogueEntry entry)

@@ -125,6 +125,7 @@ public final class CatalogueCopy {
     var next =
         new Content(
             update.isSnapshot() ? update.keyId() : content.keyId(),
+            update.includesOrigins() && (update.isSnapshot() || content.includesOrigins()),
             List.copyOf(records.values()),
             update.clusterId(),
             List.copyOf(inactiveRecords),
@@ -157,6 +158,7 @@ public final class CatalogueCopy {
     return new CatalogueCopy(
         new Content(
             content.keyId(),
+            content.includesOrigins(),
             content.records(),
             content.clusterId(),
             inactiveRecords,

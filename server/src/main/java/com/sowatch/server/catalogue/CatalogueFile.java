@@ -1,5 +1,7 @@
 package com.sowatch.server.catalogue;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.SignedTitleRecord;
@@ -20,9 +22,10 @@ public final class CatalogueFile {
   private static final String NAME_FORMAT = ".catalogue-%s.gz";
 
   /**
-   * Files of earlier releases lack some or all of the fields after {@code records}.
+   * Files of earlier releases lack some or all of the fields but {@code keyId} and {@code records}.
    *
    * @param keyId the key that signed all {@code records}
+   * @param includesOrigins whether {@code records} have their origins, which 92c502a9 dropped
    * @param records the trackers' catalogue at {@code position}
    * @param withdrawnEntries the titles that the trackers have stopped without a record
    * @param discardedEntries the titles whose diverged records were not adopted, until a server has
@@ -30,6 +33,7 @@ public final class CatalogueFile {
    */
   record Content(
       int keyId,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean includesOrigins,
       List<SignedTitleRecord> records,
       @Nullable String clusterId,
       List<InactiveRecord> inactiveRecords,
@@ -37,7 +41,7 @@ public final class CatalogueFile {
       Set<CatalogueEntry> withdrawnEntries,
       Set<CatalogueEntry> discardedEntries) {
     static final Content EMPTY =
-        new Content(0, List.of(), null, List.of(), null, Set.of(), Set.of());
+        new Content(0, false, List.of(), null, List.of(), null, Set.of(), Set.of());
 
     Content {
       Objects.requireNonNull(records, "records");

@@ -6,6 +6,7 @@ import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.CatalogueUpdate;
 import com.sowatch.admin.FollowerState;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.source.net.LogThrottle;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -27,6 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,9 +146,19 @@ public final class CatalogueFollower implements AutoCloseable {
 
   /** Returns a test of whether a current tracker has confirmed the records since this call. */
   BooleanSupplier requestConfirmation() {
-    long pollCount = startedPollCount.get();
+    long pollNumber = getStartedPollNumber();
     requestPoll(Duration.ZERO);
-    return () -> confirmedPollNumber > pollCount;
+    return () -> isConfirmedAfter(pollNumber);
+  }
+
+  /** Returns the number of the latest poll that has started. */
+  public long getStartedPollNumber() {
+    return startedPollCount.get();
+  }
+
+  /** Returns whether a current tracker has answered a later poll than {@code pollNumber}. */
+  public boolean isConfirmedAfter(long pollNumber) {
+    return confirmedPollNumber > pollNumber;
   }
 
   /** Returns whether a tracker that follows the control leader has answered recently. */
@@ -169,6 +182,27 @@ public final class CatalogueFollower implements AutoCloseable {
 
   public EffectiveRecords getEffectiveRecords() {
     return getCopy().getEffectiveRecords();
+  }
+
+  /** Returns the titles that follow a replaced title of their name whose retention has ended. */
+  public Set<CatalogueEntry> findSuccessors() {
+    long nowSecond = readTrackerTime().getEpochSecond();
+    List<TitleRecord> records =
+        getCopy().getFollowedRecords().stream()
+            .filter(record -> record.state() != TitleRecord.State.DELETED)
+            .toList();
+    Map<String, Integer> expiredIds =
+        records.stream()
+            .filter(record -> !record.isCurrent() && record.deletionEpochSecond() <= nowSecond)
+            .collect(
+                Collectors.toMap(record -> record.entry().name(), TitleRecord::getId, Math::min));
+    return records.stream()
+        .filter(record -> {
+          Integer expiredId = expiredIds.get(record.entry().name());
+          return expiredId != null && (record.isCurrent() || expiredId < record.getId());
+        })
+        .map(TitleRecord::entry)
+        .collect(Collectors.toSet());
   }
 
   public int countDivergedRecords() {
@@ -230,7 +264,7 @@ public final class CatalogueFollower implements AutoCloseable {
       copy.updateAndGet(old -> old.removeDivergedRecords(resolved));
       LOGGER.info("{} diverged title records are resolved", resolved.size());
     }
-    if (isResigningDue(update.keyId())) {
+    if (isResigningDue(update)) {
       fetchUpdate(null);
     }
     // The next poll confirms the new position.
@@ -287,11 +321,12 @@ public final class CatalogueFollower implements AutoCloseable {
     return update;
   }
 
-  /** Trackers import only records whose signatures they can verify. */
-  private boolean isResigningDue(int keyId) {
+  /** Trackers import only records whose signatures they can verify, and need their origins. */
+  private boolean isResigningDue(CatalogueUpdate update) {
     CatalogueFile.Content content = getCopy().getContent();
     long nowMs = clockMs.getAsLong();
-    if (keyId == content.keyId()) {
+    if (update.keyId() == content.keyId()
+        && (content.includesOrigins() || !update.includesOrigins())) {
       resigningMs = Long.MAX_VALUE;
     } else if (resigningMs == Long.MAX_VALUE) {
       long spreadMs =

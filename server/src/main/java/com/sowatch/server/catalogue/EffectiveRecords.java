@@ -12,6 +12,7 @@ import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRecord.State;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,9 @@ public final class EffectiveRecords {
   /** Those of them that the trackers lack. */
   private final Set<CatalogueEntry> lostEntries = new HashSet<>();
 
+  /** For a title with origins, the record that has its latest ones. */
+  private final Map<CatalogueEntry, SignedTitleRecord> originRecords = new HashMap<>();
+
   EffectiveRecords(
       List<SignedTitleRecord> followed,
       List<SignedTitleRecord> diverged,
@@ -46,6 +50,14 @@ public final class EffectiveRecords {
       Set<CatalogueEntry> discardedEntries) {
     Map<CatalogueEntry, TitleRecord> records = new LinkedHashMap<>();
     followed.forEach(signed -> records.put(signed.record().entry(), signed.record()));
+    for (SignedTitleRecord signed : Iterables.concat(followed, diverged)) {
+      if (signed.origins() != null) {
+        originRecords.merge(
+            signed.record().entry(),
+            signed,
+            (old, added) -> isLaterRecord(added, old) ? added : old);
+      }
+    }
     if (!diverged.isEmpty()) {
       addDivergedRecords(records, followed, diverged);
     }
@@ -127,6 +139,11 @@ public final class EffectiveRecords {
 
   public List<TitleRecord> listRecords() {
     return List.copyOf(recordsById.values());
+  }
+
+  /** Returns the record with the title's latest origins, or null if it has none. */
+  public @Nullable SignedTitleRecord findOriginRecord(CatalogueEntry entry) {
+    return originRecords.get(entry);
   }
 
   /** Returns whether the title's state is not, or not only, from the trackers' history. */

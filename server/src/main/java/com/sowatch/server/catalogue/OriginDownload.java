@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class OriginDownload implements AutoCloseable {
   private static final int ATTEMPT_COUNT = 2;
 
-  /** How a server reaches origins. */
+  /** How a follower reaches origins. */
   public record Settings(OriginSigner signer, OriginClient.Settings client) {
     public static Settings load(List<OriginSigning> signing, @Nullable Path trustFile)
         throws IOException {
@@ -38,7 +38,8 @@ public final class OriginDownload implements AutoCloseable {
   /** That of the origin that supplied the previous piece. */
   private int readerIndex;
 
-  OriginDownload(AdminClient admin, CatalogueEntry entry, TitleOrigins origins, Settings settings)
+  public OriginDownload(
+      AdminClient admin, CatalogueEntry entry, TitleOrigins origins, Settings settings)
       throws IOException {
     manifest = new MetadataClient(admin).fetchManifest(entry.manifestDigest());
     files = manifest.listOriginFiles();
@@ -49,11 +50,11 @@ public final class OriginDownload implements AutoCloseable {
             .toList();
   }
 
-  Manifest getManifest() {
+  public Manifest getManifest() {
     return manifest;
   }
 
-  byte[] fetchPiece(int piece) throws IOException {
+  public byte[] fetchPiece(int piece) throws IOException {
     for (int failureCount = 1; ; failureCount++) {
       try {
         return readers.get(readerIndex).readPiece(manifest, files, piece);

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a name from a replaced title to its successor. A publisher may die after registering that,
- * so both the switch and the deletion wait until a server reports it. The deletion also waits until
- * a server has hashed it. A title with origins was hashed before its registration, and waits for
- * neither. Thread-safe.
+ * so both the switch and the deletion wait until a server reports it. A successor with origins was
+ * read just before its registration, so it takes the name at once. The deletion also waits until a
+ * server has hashed the successor's file, or an account service its origins. Thread-safe.
  */
 public final class ReplacedTitles {
   /** Asks the shards for the live servers that report a title. */
@@ -45,7 +45,7 @@ public final class ReplacedTitles {
   private final Cache<String, Boolean> checkedNames =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(3)).build();
 
-  /** The titles that a server has just confirmed to this tracker as intact. */
+  /** The titles that a follower has just confirmed to this tracker as intact. */
   private final Cache<CatalogueEntry, Boolean> intactTitles =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(5)).build();
 
@@ -175,8 +175,7 @@ public final class ReplacedTitles {
     Endpoint address = Endpoint.fromAddress(InetAddress.getLoopbackAddress(), 0);
     for (TitleRecord candidate : records.reversed()) {
       if (candidate.state() != TitleRecord.State.DELETED
-          && (intactTitles.getIfPresent(candidate.entry()) != null
-              || catalogue.findOrigins(candidate.entry()) != null)
+          && intactTitles.getIfPresent(candidate.entry()) != null
           && locateId(candidate, address).hasSource()) {
         return records.indexOf(candidate);
       }

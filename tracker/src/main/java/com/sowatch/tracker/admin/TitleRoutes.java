@@ -43,6 +43,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -163,17 +164,30 @@ public final class TitleRoutes {
     addJsonRoute(http, "GET", "/v1/titles/{name}/location", Access.ACCOUNT, this::locateTitle);
     addJsonRoute(http, "GET", "/v1/titles/{name}/explanation", Access.OPERATOR, this::explainTitle);
     addJsonRoute(
-        http, "POST", "/v1/catalogue/intact-titles", Access.SERVER, this::recordIntactTitles);
+        http,
+        "POST",
+        "/v1/catalogue/intact-titles",
+        Access.SERVER,
+        call -> recordIntactTitles(call, _ -> true));
+    addJsonRoute(
+        http,
+        "POST",
+        "/v1/catalogue/intact-origins",
+        Access.ACCOUNT,
+        call -> recordIntactTitles(call, entry -> catalogue.findOrigins(entry) != null));
     Routes.addWriteRoute(
         http, "PUT", "/v1/titles/{name}/split", control.getStore(), this::splitTitle);
   }
 
-  private boolean recordIntactTitles(HttpCall call) throws IOException {
+  private boolean recordIntactTitles(HttpCall call, Predicate<CatalogueEntry> filter)
+      throws IOException {
     for (CatalogueEntry entry : call.readJson(CatalogueEntry[].class)) {
-      if (entry == null || entry.name() == null) {
+      if (entry == null || entry.name() == null || entry.title() == null) {
         throw new HttpError(400, "the request body has a null; expected catalogue entries");
       }
-      replacedTitles.recordIntactTitle(entry);
+      if (filter.test(entry)) {
+        replacedTitles.recordIntactTitle(entry);
+      }
     }
     return true;
   }
@@ -232,11 +246,12 @@ public final class TitleRoutes {
     TrackerDirectory directory = control.getRouting().directory();
     List<ServerAddress> servers = List.of();
     TitleOrigins origins = catalogue.findOrigins(record.entry());
-    int attemptCount = Math.min(MAX_SHARD_ATTEMPTS, directory.getShardCount());
-    if (origins != null) {
-      // Each attempt waits for a serving thread, and the title can start without a server.
-      attemptCount = new ServerRegistry(control.getStore()).isEmpty() ? 0 : 1;
-    }
+    // Each attempt waits for a serving thread, which a cluster without servers can save.
+    boolean isServerless =
+        origins != null
+            && control.getStore().isFollowingLeader()
+            && new ServerRegistry(control.getStore()).isEmpty();
+    int attemptCount = isServerless ? 0 : Math.min(MAX_SHARD_ATTEMPTS, directory.getShardCount());
     for (int rank = 0; rank < attemptCount && servers.isEmpty(); rank++) {
       servers =
           findServers(
@@ -313,7 +328,7 @@ public final class TitleRoutes {
     return new Operations(control)
         .splitTitle(
             guard,
-            Routes.requireTitle(catalogue, call).title().id(),
+            Routes.requireTitle(catalogue, call),
             request.partitionCount(),
             Duration.ofHours(request.hourCount()),
             topology.get());

@@ -43,10 +43,10 @@ public final class Catalogue {
   private static final String TREE_PREFIX = "titles/tree/";
 
   /**
-   * By id and manifest digest, the {@link TitleOrigins} of a title that is not deleted. They may be
-   * secret and they change, so they are no part of its record.
+   * By id and manifest digest, the {@link TitleOrigins} of a title that is not deleted. They change
+   * only with its {@link StoredRecord}.
    */
-  private static final String ORIGINS_PREFIX = "titles/origins/";
+  static final String ORIGINS_PREFIX = "titles/origins/";
 
   private static final int PAGE_RECORD_COUNT = 2_000;
 
@@ -124,13 +124,9 @@ public final class Catalogue {
       return findRegisteredEntry(registration);
     }
     edit.checkNotDiverged();
-    CatalogueEntry entry = edit.registerTitle(registration, retention);
+    CatalogueEntry entry = edit.registerTitle(registration, retention, origins);
     if (entry.equals(registration.createEntry(entry.title().id()))) {
       edit.claimName(guard, name);
-      if (origins != null
-          && !Json.toText(origins).equals(edit.readValue(formatOriginsKey(entry)))) {
-        edit.writeValue(formatOriginsKey(entry), Json.toText(origins));
-      }
     }
     return entry;
   }
@@ -186,15 +182,19 @@ public final class Catalogue {
    * other: every follower stores it, and reports it after a further loss.
    */
   private void registerLostTitle(CatalogueEdit edit, String name) {
-    index.listDivergedRecords(name).stream()
-        .filter(each -> each.isPending() && each.getName().equals(name))
+    List<DivergedRecord> pending =
+        index.listDivergedRecords(name).stream()
+            .filter(each -> each.isPending() && each.getName().equals(name))
+            .toList();
+    pending.stream()
         .filter(each -> each.signed().record().isCurrent())
         .max(Comparator.comparingLong(each -> each.signed().record().version()))
         .ifPresent(lost -> {
+          TitleOrigins origins = lost.findOrigins(pending);
           if (lost.isAuthentic() && edit.findRecord(lost.getEntry().title().id()) == null) {
-            edit.putRecord(lost.signed().record(), lost.signed().writeIds());
+            edit.putRecord(lost.signed().record(), lost.signed().writeIds(), origins);
           } else {
-            edit.registerTitle(TitleRegistration.fromEntry(lost.getEntry()), null);
+            edit.registerTitle(TitleRegistration.fromEntry(lost.getEntry()), null, origins);
           }
         });
   }
@@ -281,6 +281,7 @@ public final class Catalogue {
         page.resolutionId(),
         page.withdrawnEntries(),
         signer.getKeyId(),
+        true,
         clusterId,
         samplePass,
         LostVersions.signVersions(store, signer),
@@ -378,8 +379,8 @@ public final class Catalogue {
   }
 
   public @Nullable TitleOrigins findOrigins(CatalogueEntry entry) {
-    String text = store.getValue(formatOriginsKey(entry));
-    return text == null ? null : Json.MAPPER.readValue(text, TitleOrigins.class);
+    StoredRecord stored = index.findStoredRecord(entry.title().id());
+    return stored != null && stored.record().entry().equals(entry) ? stored.parseOrigins() : null;
   }
 
   /** Returns by id the manifest digests of the titles that have origins, from the local copy. */

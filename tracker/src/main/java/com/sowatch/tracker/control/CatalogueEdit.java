@@ -9,6 +9,7 @@ import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.protocol.io.Json;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -157,10 +158,19 @@ final class CatalogueEdit {
   }
 
   /** See {@link Catalogue#registerTitles}. */
-  CatalogueEntry registerTitle(TitleRegistration registration, @Nullable Duration retention) {
+  CatalogueEntry registerTitle(
+      TitleRegistration registration,
+      @Nullable Duration retention,
+      @Nullable TitleOrigins origins) {
     TitleRecord existing = findCurrentRecord(registration.name());
     if (existing != null && existing.entry().equals(registration.createEntry(existing.getId()))) {
-      writeRecord(existing); // Its write id makes a lost deletion a conflict.
+      StoredRecord stored = Objects.requireNonNull(findRecord(existing.getId()));
+      boolean isMove = origins != null && !origins.equals(stored.parseOrigins());
+      // Also without a change, its write id makes a lost deletion a conflict.
+      putRecord(
+          existing.withVersion(existing.version() + (isMove ? 1 : 0)),
+          appendWriteId(stored),
+          origins);
       return existing.entry();
     }
     if (existing != null && retention == null) {
@@ -181,7 +191,7 @@ final class CatalogueEdit {
       writeValue(RETENTION_PREFIX + existing.getId(), Long.toString(retention.toSeconds()));
     }
     // The predecessor's write ids show an import what the publisher's history knew of the name.
-    putRecord(record, appendWriteId(earlier.isEmpty() ? null : earlier.getLast()));
+    putRecord(record, appendWriteId(earlier.isEmpty() ? null : earlier.getLast()), origins);
     return record.entry();
   }
 
@@ -196,6 +206,13 @@ final class CatalogueEdit {
       if (record.state() == state ? record.equals(records.getLast()) : isLive) {
         changeState(record, state);
       }
+      // A withdrawn title is not located, so nothing shows whether a server has had it meanwhile.
+      if (record.isCurrent()
+          && !record.isAvailable()
+          && state == TitleRecord.State.AVAILABLE
+          && records.size() > 1) {
+        markServed(record.getId());
+      }
       if (isLive && state == TitleRecord.State.DELETED) {
         removeValue(KEPT_FILE_PREFIX + record.getId());
       }
@@ -208,8 +225,13 @@ final class CatalogueEdit {
             record.entry(), state, record.deletionEpochSecond(), computeNextVersion(record)));
   }
 
-  /** Stores {@code record} with exactly these {@code writeIds}. */
+  /** Stores {@code record} with exactly these {@code writeIds}, and keeps its origins. */
   void putRecord(TitleRecord record, List<String> writeIds) {
+    putRecord(record, writeIds, null);
+  }
+
+  /** As above. {@code origins}, if set, replace the title's. */
+  void putRecord(TitleRecord record, List<String> writeIds, @Nullable TitleOrigins origins) {
     int titleId = record.getId();
     String name = record.entry().name();
     TitleRecord current = findCurrentRecord(name);
@@ -226,8 +248,13 @@ final class CatalogueEdit {
           .filter(writeId -> !writeIds.contains(writeId) && !hasEarlierWrite(titleId, writeId))
           .forEach(writeId -> draft.putGuardValue(formatImportedKey(titleId, writeId), ""));
     }
+    String previousText = previous == null ? null : previous.originsText();
+    String originsText = origins == null ? previousText : Json.toText(origins);
     if (record.state() == TitleRecord.State.DELETED) {
-      removeValue(Catalogue.formatOriginsKey(record.entry()));
+      originsText = null;
+    }
+    if (!Objects.equals(originsText, previousText)) {
+      writeValue(Catalogue.formatOriginsKey(record.entry()), originsText);
     }
     if (previous == null || !previous.record().equals(record)) {
       writeValue(CatalogueIndex.RECORD_PREFIX + titleId, Json.toText(record));
@@ -236,7 +263,8 @@ final class CatalogueEdit {
     draft.putGuardValue(
         CatalogueIndex.WRITES_PREFIX + titleId,
         Json.toText(new CatalogueIndex.Writes(writeIds, position.sequence())));
-    touchedRecords.put(titleId, new StoredRecord(record, writeIds, position.sequence()));
+    touchedRecords.put(
+        titleId, new StoredRecord(record, writeIds, position.sequence(), originsText));
     moveHead();
   }
 

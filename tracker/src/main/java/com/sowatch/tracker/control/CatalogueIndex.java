@@ -15,10 +15,12 @@ import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.io.Json;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -53,6 +55,7 @@ final class CatalogueIndex {
   /** A follower with an older position gets a snapshot, so the bound affects only the cost. */
   static final int LOG_LENGTH = 4_096;
 
+  private static final int MAX_PAGE_ORIGINS_CHAR_COUNT = 1 << 20;
   private static final String LOG_PREFIX = "titles/log/";
 
   record Writes(List<String> writeIds, long sequence) {}
@@ -230,10 +233,18 @@ final class CatalogueIndex {
         cursor == null
             ? recordsByOrder
             : recordsByOrder.tailMap(new Order(cursor.sequence(), cursor.titleId()), false);
-    List<StoredRecord> records = remaining.values().stream().limit(maxRecordCount).toList();
+    List<StoredRecord> records = new ArrayList<>();
+    Iterator<StoredRecord> iterator = remaining.values().iterator();
+    int charCount = 0;
+    while (iterator.hasNext()
+        && records.size() < maxRecordCount
+        && charCount < MAX_PAGE_ORIGINS_CHAR_COUNT) {
+      records.add(iterator.next());
+      charCount += Objects.requireNonNullElse(records.getLast().originsText(), "").length();
+    }
     return new Page(
         records,
-        records.size() < maxRecordCount,
+        !iterator.hasNext(),
         Json.MAPPER.readValue(headText, CataloguePosition.class),
         !divergence.listPendingRecords().isEmpty(),
         "%d-%d-%s"
@@ -277,6 +288,7 @@ final class CatalogueIndex {
     }
     Map<Integer, TitleRecord> records = new HashMap<>();
     Map<Integer, Writes> writes = new HashMap<>();
+    Map<String, String> originsByKey = new HashMap<>();
     for (ControlTable.Entry entry : page.entries()) {
       String key = entry.key();
       String value = entry.value();
@@ -293,6 +305,8 @@ final class CatalogueIndex {
         if (!recordsById.containsKey(record.getId())) {
           records.putIfAbsent(record.getId(), record);
         }
+      } else if (value != null && key.startsWith(Catalogue.ORIGINS_PREFIX)) {
+        originsByKey.put(key, value);
       } else if (value != null && key.startsWith(WRITES_PREFIX)) {
         writes.put(
             Integer.valueOf(key.substring(WRITES_PREFIX.length())),
@@ -308,7 +322,14 @@ final class CatalogueIndex {
         .forEach(stored -> records.putIfAbsent(stored.getId(), stored.record()));
     records.forEach((titleId, record) -> {
       Writes latest = writes.getOrDefault(titleId, new Writes(List.of(), 0));
-      addRecord(new StoredRecord(record, latest.writeIds, latest.sequence));
+      StoredRecord previous = recordsById.get(titleId);
+      String originsText =
+          originsByKey.getOrDefault(
+              Catalogue.formatOriginsKey(record.entry()),
+              previous == null || record.state() == TitleRecord.State.DELETED
+                  ? null
+                  : previous.originsText());
+      addRecord(new StoredRecord(record, latest.writeIds, latest.sequence, originsText));
     });
     revision = page.endRevision();
   }

@@ -6,9 +6,11 @@ import com.google.common.hash.Hashing;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.content.TitleOrigins;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A follower's record that the catalogue did not include.
@@ -34,7 +36,11 @@ record DivergedRecord(
   }
 
   String formatKey() {
-    String text = isAuthentic + StoredRecord.formatText(signed.record(), signed.writeIds());
+    TitleOrigins origins = signed.origins();
+    String text =
+        isAuthentic
+            + (origins == null ? "" : SignedTitleRecord.computeDigest(origins))
+            + StoredRecord.formatText(signed.record(), signed.writeIds());
     return KEY_PREFIX + Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 32);
   }
 
@@ -62,9 +68,28 @@ record DivergedRecord(
             && signed.record().version() > title.record().version());
   }
 
-  /** Returns whether a decision about this record is also one about {@code other}. */
+  /**
+   * Returns whether a decision about this record is also one about {@code other}. Versions order it
+   * after a record from before write ids.
+   */
   boolean covers(DivergedRecord other) {
-    return (isAuthentic || !other.isAuthentic) && signed.descendsFrom(other.signed);
+    return (isAuthentic || !other.isAuthentic)
+        && (signed.descendsFrom(other.signed)
+            || (other.signed.writeIds().isEmpty()
+                && !signed.writeIds().isEmpty()
+                && signed.includes(other.signed)));
+  }
+
+  /**
+   * Returns the latest authentic origins of this record's history among {@code records}, since a
+   * follower of an earlier release drops them.
+   */
+  @Nullable TitleOrigins findOrigins(List<DivergedRecord> records) {
+    return records.stream()
+        .filter(each -> each.isAuthentic && each.signed.origins() != null && covers(each))
+        .reduce((first, second) -> first.covers(second) ? first : second)
+        .map(each -> each.signed.origins())
+        .orElse(null);
   }
 
   DivergedRecord withReport(String followerId, boolean isServed) {

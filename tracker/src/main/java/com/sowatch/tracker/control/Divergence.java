@@ -144,7 +144,11 @@ public final class Divergence {
             edit.getDraft().claimSubject(guard, SUBJECT)
                 ? resolveTitles(edit, guard, selection, isImport)
                 : readResolution(edit, guard));
-    titles.forEach(title -> LOG.info("{} {}", isImport ? "imported" : "discarded", title));
+    titles.forEach(title ->
+        LOG.info(
+            "{} {}",
+            isImport ? "imported" : "discarded",
+            ConflictAdvice.maskUrls(title.toString())));
     return titles;
   }
 
@@ -167,7 +171,7 @@ public final class Divergence {
       } else {
         plan.discardRecords();
       }
-      recordCount += records.size();
+      recordCount += records.stream().mapToInt(each -> each.signed().computeWeight()).sum();
       if (recordCount >= SignedTitleRecord.MAX_BATCH_SIZE) {
         break;
       }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,10 @@ final class ImportPlan {
   private final String name;
   private final List<DivergedRecord> pending;
 
-  /** The pending records that neither the catalogue nor another of them includes. */
+  /** The pending records that the catalogue does not include. */
+  private final List<DivergedRecord> lost;
+
+  /** Those of them that no other includes. */
   private final List<DivergedRecord> latest = new ArrayList<>();
 
   private final @Nullable String conflict;
@@ -35,10 +39,9 @@ final class ImportPlan {
     this.edit = edit;
     this.pending = pending;
     this.name = name;
-    for (DivergedRecord record : pending) {
-      StoredRecord own = findOwnRecord(record.signed().record());
-      if ((own == null || !edit.includesRecord(own, record.signed()))
-          && latest.stream().noneMatch(other -> other.covers(record))) {
+    lost = pending.stream().filter(record -> !isInCatalogue(record)).toList();
+    for (DivergedRecord record : lost) {
+      if (latest.stream().noneMatch(other -> other.covers(record))) {
         latest.removeIf(record::covers);
         latest.add(record);
       }
@@ -53,34 +56,35 @@ final class ImportPlan {
     boolean isConfirmed = pending.stream().anyMatch(edit::isConfirmed);
     TitleRecord current = edit.findCurrentRecord(name);
     boolean staysWithdrawn = withdrawsName() || (current != null && !current.isAvailable());
-    List<TitleRecord> records = latest.stream().map(each -> each.signed().record()).toList();
     return new DivergedTitle(
         pending.getFirst().getName(),
         pending.stream().flatMap(each -> each.followerIds().stream()).distinct().sorted().toList(),
-        records.stream()
-            .map(record -> {
-              StoredRecord own = findOwnRecord(record);
-              return ConflictAdvice.describeChange(record, own == null ? null : own.record())
-                  + (isConfirmed ? "" : ConflictAdvice.UNCONFIRMED_NOTE);
-            })
+        latest.stream()
+            .map(each ->
+                ConflictAdvice.describeChange(
+                        restoreOrigins(each), findOwnRecord(each.signed().record()))
+                    + (isConfirmed ? "" : ConflictAdvice.UNCONFIRMED_NOTE))
             .toList(),
         hasConflict
             ? List.of(conflict + (staysWithdrawn ? "; the name is then withdrawn" : ""))
             : List.of(),
-        hasConflict
-            ? ConflictAdvice.listCommands(
-                listOutcomes(),
-                edit.listSuccession(name).stream().map(StoredRecord::record).toList(),
-                withdrawsName())
-            : List.of(),
+        isImport ? listCommands() : List.of(),
         withdrawsName() && DivergenceIndex.findBindingRecord(pending) == null
             ? ConflictAdvice.formatWithdrawal(name)
             : null);
   }
 
+  private List<String> listCommands() {
+    List<SignedTitleRecord> outcomes = streamOutcomes().map(this::restoreOrigins).toList();
+    List<StoredRecord> titles = edit.listSuccession(name);
+    return conflict == null
+        ? ConflictAdvice.listRepairs(outcomes, titles)
+        : ConflictAdvice.listCommands(outcomes, titles, withdrawsName());
+  }
+
   void importRecords() {
     if (conflict == null) {
-      latest.forEach(record -> adoptRecord(record.signed()));
+      latest.forEach(record -> adoptRecord(restoreOrigins(record)));
       pending.forEach(edit::removeDivergedRecord);
       TitleRecord current = edit.findCurrentRecord(name);
       if (current != null && !current.isAvailable()) {
@@ -129,11 +133,20 @@ final class ImportPlan {
     if (own != null && own.record().version() >= record.version()) {
       record = record.withVersion(own.record().version() + 1);
     }
-    edit.putRecord(record, signed.writeIds());
+    edit.putRecord(record, signed.writeIds(), signed.origins());
     // The report may be a drill's, whose discard the trackers have lost.
     if (!record.isCurrent()) {
       edit.writeValue(CatalogueEdit.KEPT_FILE_PREFIX + record.getId(), "");
     }
+  }
+
+  private SignedTitleRecord restoreOrigins(DivergedRecord record) {
+    return record.signed().withOrigins(record.findOrigins(lost));
+  }
+
+  private boolean isInCatalogue(DivergedRecord record) {
+    StoredRecord own = findOwnRecord(record.signed().record());
+    return own != null && edit.includesRecord(own, record.signed());
   }
 
   private @Nullable String findConflict() {
@@ -163,11 +176,16 @@ final class ImportPlan {
         : "more than one history has written to this name";
   }
 
-  /** Without write ids only the clocks order two records, which must not end a withdrawal. */
+  /**
+   * Only the clocks order two records without write ids, which must not end a withdrawal. A record
+   * with write ids was written after the upgrade, and so after one without.
+   */
   private static boolean isSuccessor(SignedTitleRecord signed, StoredRecord own) {
     return own.writeIds().isEmpty()
         ? signed.record().isNewerThan(own.record())
-            && (own.record().isAvailable() || !signed.record().isAvailable())
+            && (own.record().isAvailable()
+                || !signed.record().isAvailable()
+                || !signed.writeIds().isEmpty())
         : signed.descendsFrom(own.toUnsigned());
   }
 
@@ -192,13 +210,15 @@ final class ImportPlan {
         || records.values().stream().allMatch(record -> record.state() == DELETED);
   }
 
-  /** Returns the title that the name had last in each lost history. */
   private List<TitleRecord> listOutcomes() {
+    return streamOutcomes().map(each -> each.signed().record()).toList();
+  }
+
+  /** Returns the title that the name had last in each lost history. */
+  private Stream<DivergedRecord> streamOutcomes() {
     return latest.stream()
         .filter(each -> each.signed().record().deletionEpochSecond() == 0)
-        .filter(each -> pending.stream().noneMatch(other -> isLaterTitle(other, each)))
-        .map(each -> each.signed().record())
-        .toList();
+        .filter(each -> pending.stream().noneMatch(other -> isLaterTitle(other, each)));
   }
 
   /** Returns whether one history has deleted {@code other}, and then published {@code record}. */

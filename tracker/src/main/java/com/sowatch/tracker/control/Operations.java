@@ -1,5 +1,7 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleNames;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.routing.SplitPlanner;
 import com.sowatch.core.routing.TitleSplit;
@@ -59,24 +61,40 @@ public final class Operations {
 
   /** Divides a title's viewers among {@code partitionCount} shards, for {@code duration}. */
   public TitleSplit splitTitle(
-      WriteGuard guard, int titleId, int partitionCount, Duration duration, Topology topology)
+      WriteGuard guard,
+      CatalogueEntry entry,
+      int partitionCount,
+      Duration duration,
+      Topology topology)
       throws InterruptedException {
+    int titleId = entry.title().id();
     TrackerDirectory directory = control.getRouting().directory();
     Arguments.checkRange("partition_count", partitionCount, 2, directory.getShardCount());
     TitleSplit split = planSplit(directory, titleId, partitionCount, topology);
     long untilMs = Instant.now().plus(duration).toEpochMilli();
     control
-        .getLayout()
-        .updateValue(
-            guard,
-            "splits/" + titleId,
-            layout -> {
-              Map<Integer, TitleSplit> splits = new HashMap<>(layout.splits());
-              Map<Integer, Long> pinsMs = new HashMap<>(layout.splitPinsMs());
-              splits.put(titleId, split);
-              pinsMs.put(titleId, untilMs);
-              return layout.withSplits(splits, pinsMs);
-            });
+        .getStore()
+        .runTransaction(draft -> {
+          // A repeated request may find another id under the name. Earlier releases claim only the
+          // id.
+          boolean isNew =
+              draft.claimSubject(guard, "split-names/" + TitleNames.normalizeName(entry.name()))
+                  && draft.claimSubject(guard, "splits/" + titleId);
+          if (isNew) {
+            control
+                .getLayout()
+                .applyChange(
+                    draft,
+                    layout -> {
+                      Map<Integer, TitleSplit> splits = new HashMap<>(layout.splits());
+                      Map<Integer, Long> pinsMs = new HashMap<>(layout.splitPinsMs());
+                      splits.put(titleId, split);
+                      pinsMs.put(titleId, untilMs);
+                      return layout.withSplits(splits, pinsMs);
+                    });
+          }
+          return isNew;
+        });
     return split;
   }
 

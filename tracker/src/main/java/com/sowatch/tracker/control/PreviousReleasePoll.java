@@ -2,6 +2,7 @@ package com.sowatch.tracker.control;
 
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.io.Json;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  *     own nor deletes a file
  */
 public record PreviousReleasePoll(
-    List<SignedTitleRecord> records,
+    List<Item> records,
     long revision,
     boolean isLast,
     int checksum,
@@ -27,16 +28,20 @@ public record PreviousReleasePoll(
     String clusterId) {
   private static final int PAGE_CHAR_COUNT = 256 << 10;
 
+  /** The fields of a {@link SignedTitleRecord} that such a follower stores. */
+  public record Item(TitleRecord record, String signature) {}
+
   public static PreviousReleasePoll readPage(
       ControlStore store, long afterRevision, DocumentSigner signer, String clusterId) {
     ControlTable.Page page = store.getCopy().readPage(afterRevision, PAGE_CHAR_COUNT);
-    List<SignedTitleRecord> records =
+    List<Item> records =
         page.entries().stream()
             .flatMap(PreviousReleasePoll::parseTitleId)
             .distinct()
-            .map(store.getCatalogueIndex()::findRecord)
+            .map(store.getCatalogueIndex()::findStoredRecord)
             .filter(Objects::nonNull)
-            .map(record -> new StoredRecord(record, List.of(), 0).signRecord(signer))
+            .map(
+                stored -> new Item(stored.record(), stored.signRecord(signer).formatWithWriteIds()))
             .toList();
     return new PreviousReleasePoll(
         records, page.endRevision(), page.isLast(), 0, signer.getKeyId(), false, clusterId);

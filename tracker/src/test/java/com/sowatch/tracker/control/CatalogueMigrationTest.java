@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.admin.DivergedTitle;
 import com.sowatch.admin.DivergenceSelection;
+import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Endpoint;
@@ -122,6 +123,54 @@ class CatalogueMigrationTest {
   }
 
   @Test
+  void undoAfterTheUpgradeIsImported() throws Exception {
+    writeRecord(createRecord("film", 0, WITHDRAWN, 500));
+    node.store.getFeatureVersion().completeUpgrade();
+    ControlTable.Page backup = group.table.readAll();
+    node.changeState("film", AVAILABLE);
+    server.pollNode(node);
+    restoreTable(backup);
+    server.pollNode(node);
+
+    assertThat(node.resolveTitles(DivergenceSelection.ALL, true).getFirst().conflicts()).isEmpty();
+    assertThat(node.readStates("film")).containsExactly(AVAILABLE);
+  }
+
+  @Test
+  void recordFromBeforeTheUpgradeIsNoOtherHistory() throws Exception {
+    ControlTable.Page backup = group.table.readAll();
+    TitleRecord first = createRecord("film", 0, AVAILABLE, 0);
+    writeRecord(first);
+    group.writeValue(CatalogueEdit.NEXT_ID_KEY, "1");
+    addFollowerRecord(first);
+    node.publishTitle("film", 2);
+    var upgraded = new ModelFollower("server-2", signer);
+    upgraded.pollNode(node);
+    restoreTable(backup);
+    server.pollNode(node);
+    upgraded.pollNode(node);
+
+    assertThat(node.resolveTitles(DivergenceSelection.ALL, true).getFirst().conflicts()).isEmpty();
+    assertThat(node.readStates("film")).hasSize(2);
+  }
+
+  @Test
+  void writeThatOnlyAFollowerOfTheEarlierReleaseHasIsImported() throws Exception {
+    node.publishTitle("film", 1);
+    ControlTable.Page backup = group.table.readAll();
+    node.publishTitle("film", 2);
+    node.store.confirmCopy();
+    for (var item : PreviousReleasePoll.readPage(node.store, 0, signer, "").records()) {
+      server.divergedRecords.add(Json.MAPPER.readValue(Json.toText(item), SignedTitleRecord.class));
+    }
+    restoreTable(backup);
+    server.pollNode(node);
+
+    assertThat(node.resolveTitles(DivergenceSelection.ALL, true).getFirst().conflicts()).isEmpty();
+    assertThat(node.readStates("film")).hasSize(2);
+  }
+
+  @Test
   void untimedPublicationIsNotWithdrawnByAnOlderDeletionOfItsName() throws Exception {
     writeRecord(createRecord("film", 0, DELETED, 500));
     addFollowerRecord(createRecord("film", 1, AVAILABLE, 0));
@@ -142,6 +191,13 @@ class CatalogueMigrationTest {
     assertThat(node.resolveTitles(DivergenceSelection.ALL, true).getFirst().conflicts())
         .isNotEmpty();
     assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
+  }
+
+  private void restoreTable(ControlTable.Page table) throws Exception {
+    group.close();
+    group = new MockControlGroup(directory, table, true);
+    node = group.addNode();
+    node.store.confirmCopy();
   }
 
   private static TrackerNode createNode(int id) {

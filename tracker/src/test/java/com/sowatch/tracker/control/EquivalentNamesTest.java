@@ -73,6 +73,6 @@ class EquivalentNamesTest {
 
   private CatalogueEntry storeVerbatim(String name, int digit) throws InterruptedException {
     return node.catalogue.runEdit(
-        edit -> edit.registerTitle(MockControlGroup.createRegistration(name, digit), null));
+        edit -> edit.registerTitle(MockControlGroup.createRegistration(name, digit), null, null));
   }
 }
