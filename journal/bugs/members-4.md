@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** The tracker accepted the upload although its disk probe had failed.
 
-**Fix.** It answers map changes with 503, so the command tries the next tracker. A push in the first 12 s of a hang can still block until the client's timeout.
+**Fix.** It answers map changes with 503, so the command tries the next tracker. A push in the first 12 s of a hang gets 503 [at their end](metadata-full-disk.md).
 
 **Tests.** `DiskFailureTest` fails without the check. The reproduction passes (1 run).

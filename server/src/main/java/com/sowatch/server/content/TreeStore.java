@@ -62,6 +62,10 @@ public final class TreeStore {
     return buildTree(directory, file, entry.manifestDigest(), prefix);
   }
 
+  public static Path resolvePath(Path directory, String manifestDigest) {
+    return StagedTree.resolvePath(directory, manifestDigest);
+  }
+
   /** Returns the tree of {@code file}, whose manifest has {@code digest}, or null. It blocks. */
   @Nullable StoredTree findTree(TitleFile file, String digest) {
     Path path = StagedTree.resolvePath(directory, digest);

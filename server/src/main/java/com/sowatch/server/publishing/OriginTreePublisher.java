@@ -28,8 +28,7 @@ final class OriginTreePublisher {
   /** Reads the title only if the trackers lack its tree. Returns null if it has no origin. */
   static @Nullable TreeRoot publishTree(AdminClient admin, CatalogueEntry entry)
       throws IOException {
-    TitleLocation location =
-        admin.locateTitle(entry.name(), entry.title().id(), InetAddress.getLoopbackAddress());
+    TitleLocation location = locateTitle(admin, entry);
     TitleOrigins origins = location.origins();
     if (origins == null) {
       return null;
@@ -48,6 +47,28 @@ final class OriginTreePublisher {
     } finally {
       Files.deleteIfExists(treeFile);
     }
+  }
+
+  /** Stores a server's {@code treeFile} if its title has origins and the trackers lack the tree. */
+  static void publishFile(AdminClient admin, CatalogueEntry entry, Path treeFile)
+      throws IOException {
+    var metadata = new MetadataClient(admin);
+    String digest = entry.manifestDigest();
+    try {
+      if (locateTitle(admin, entry).origins() != null && !hasTree(metadata, digest)) {
+        metadata.storeFile(MetadataFile.forTree(digest), BodyPublishers.ofFile(treeFile));
+      }
+    } catch (HttpError e) {
+      // Trackers do not name the origins of a withdrawn title.
+      if (e.getStatus() != 410) {
+        throw e;
+      }
+    }
+  }
+
+  private static TitleLocation locateTitle(AdminClient admin, CatalogueEntry entry)
+      throws IOException {
+    return admin.locateTitle(entry.name(), entry.title().id(), InetAddress.getLoopbackAddress());
   }
 
   private static boolean hasTree(MetadataClient metadata, String digest) throws IOException {

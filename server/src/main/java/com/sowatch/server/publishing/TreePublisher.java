@@ -72,16 +72,18 @@ public final class TreePublisher {
   private static TreeRoot buildTree(
       AdminClient admin, CatalogueEntry entry, @Nullable Path directory, @Nullable StagingLock lock)
       throws IOException {
-    TreeRoot localTree = null;
     String problem = "it has no origin; pass --content-directory";
     if (directory != null && lock != null) {
       try {
-        localTree = TreeStore.buildTree(directory, entry, lock.getRunId());
+        TreeRoot tree = TreeStore.buildTree(directory, entry, lock.getRunId());
+        OriginTreePublisher.publishFile(
+            admin, entry, TreeStore.resolvePath(directory, entry.manifestDigest()));
+        return tree;
       } catch (NoSuchFileException _) {
         problem = "it is not in " + directory;
       }
     }
-    TreeRoot tree = localTree != null ? localTree : OriginTreePublisher.publishTree(admin, entry);
+    TreeRoot tree = OriginTreePublisher.publishTree(admin, entry);
     if (tree == null) {
       throw new IOException(problem);
     }

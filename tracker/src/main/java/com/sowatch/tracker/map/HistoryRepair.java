@@ -34,6 +34,11 @@ final class HistoryRepair {
   private @Nullable Input checkedInput;
   private long checkedNs;
 
+  /**
+   * Set while a copy that has failed may have left the snapshot of a catch-up without its delta.
+   */
+  private boolean isCopyUnfinished;
+
   HistoryRepair(
       MapStore store,
       MapReplica replica,
@@ -54,7 +59,7 @@ final class HistoryRepair {
     long activeVersion = replica.awaitVersion(headVersion, ACTIVATION_TIMEOUT).getVersion();
     List<URI> peers = new ArrayList<>(cluster.getPeerUrls());
     var input = new Input(headVersion, store.listVersions().size(), Set.copyOf(peers), failedUrls);
-    if ((activeVersion >= headVersion && !hasGap(activeVersion))
+    if (isComplete(activeVersion, headVersion)
         || (input.equals(checkedInput) && System.nanoTime() - checkedNs < RECHECK_INTERVAL_NS)) {
       return "";
     }
@@ -77,13 +82,17 @@ final class HistoryRepair {
           problem = "lacks map versions (" + peer + ": " + ServiceRequests.describeFailure(e) + ")";
         }
       }
-      if (activeVersion >= headVersion && !hasGap(activeVersion)) {
+      if (isComplete(activeVersion, headVersion)) {
         return "";
       }
     }
     checkedInput = problem.isEmpty() ? input : null;
     checkedNs = System.nanoTime();
     return problem;
+  }
+
+  private boolean isComplete(long activeVersion, long headVersion) {
+    return activeVersion >= headVersion && !isCopyUnfinished && !hasGap(activeVersion);
   }
 
   private boolean hasGap(long activeVersion) {
@@ -106,6 +115,7 @@ final class HistoryRepair {
     if (!isSameHistory(entries)) {
       return;
     }
+    isCopyUnfinished = true;
     long firstVersion = store.findFirstRetainedVersion();
     for (HistoryEntry entry : entries) {
       long version = entry.info().version();
@@ -120,6 +130,11 @@ final class HistoryRepair {
       }
     }
     store.trimHistory();
+    isCopyUnfinished = false;
+    if (store.findFirstRetainedVersion() < firstVersion) {
+      // The snapshot of a catch-up had displaced the oldest one.
+      copyFiles(peer, entries, activeVersion);
+    }
   }
 
   /** After a rollback, a peer may keep other maps under the same numbers. */

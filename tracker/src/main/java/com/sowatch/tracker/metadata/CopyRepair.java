@@ -49,6 +49,8 @@ public final class CopyRepair implements AutoCloseable {
       new Pass(-1, CopyPlan.NONE, Long.MIN_VALUE, ControlPlane.UNCHECKED_COPIES_PROBLEM);
   private volatile boolean isPassRequested = true;
   private volatile long fetchStartMs = Long.MAX_VALUE;
+  private volatile boolean isScanning;
+  private volatile long scanMs;
   private long nextPassMs;
   private boolean hasCaughtUp;
 
@@ -88,10 +90,7 @@ public final class CopyRepair implements AutoCloseable {
         return "";
       }
       if (MonotonicClock.readMs() - Math.min(nowMs, fetchStartMs) >= timeout.toMillis()) {
-        String pending = metadata.describePendingFiles();
-        return !pending.isEmpty()
-            ? pending
-            : pass.problem.isEmpty() ? ControlPlane.UNCHECKED_COPIES_PROBLEM : pass.problem;
+        return describeProblem(pass, timeout);
       }
       // A pass that has started may not cover the revision.
       if (!isPassRequested && control.getControlRevision() >= revision) {
@@ -100,6 +99,17 @@ public final class CopyRepair implements AutoCloseable {
       }
       Thread.sleep(20);
     }
+  }
+
+  private String describeProblem(Pass pass, Duration timeout) {
+    String pending = metadata.describePendingFiles();
+    if (!pending.isEmpty() || !pass.problem.isEmpty()) {
+      return pending.isEmpty() ? pass.problem : pending;
+    }
+    // If the catalogue is so large that no scan ends in time, the previous one must do.
+    return isScanning && scanMs >= timeout.toMillis() / 4
+        ? ""
+        : ControlPlane.UNCHECKED_COPIES_PROBLEM;
   }
 
   private void runStep() throws InterruptedException {
@@ -136,8 +146,13 @@ public final class CopyRepair implements AutoCloseable {
   private String runPass(CopyPlan plan, long passStartMs) throws IOException, InterruptedException {
     Layout layout = control.getLayout().getValue();
     Set<URI> failedUrls = listFailedUrls(layout, plan);
-    metadata.scanFiles(listHosts(layout, plan));
-    long scanMs = MonotonicClock.readMs() - passStartMs;
+    isScanning = true;
+    try {
+      metadata.scanFiles(listHosts(layout, plan));
+    } finally {
+      isScanning = false;
+    }
+    scanMs = MonotonicClock.readMs() - passStartMs;
     String pending = metadata.describePendingFiles();
     if (!pending.isEmpty()) {
       fetchStartMs = Math.min(fetchStartMs, MonotonicClock.readMs());
