@@ -12,6 +12,7 @@ public final class ReleasedData {
   static final Path ARCHIVE = Path.of("src/test/resources/released-0.1/data.zip");
   static final Path SECOND_ARCHIVE = Path.of("src/test/resources/released-ec8b68cd/data.zip");
   static final Path THIRD_ARCHIVE = Path.of("src/test/resources/released-dc6fd203/data.zip");
+  static final Path FOURTH_ARCHIVE = Path.of("src/test/resources/released-92c502a9/data.zip");
 
   private ReleasedData() {}
 

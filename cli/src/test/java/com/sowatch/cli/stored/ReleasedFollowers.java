@@ -17,8 +17,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The servers and the account service of release dc6fd203's data in this process, moved to free
- * ports. Each gets a secret file in its stored state directory, which selects that directory.
+ * The servers and the account service of the data of dc6fd203 or a later release in this process,
+ * moved to free ports. Each gets a secret file in its stored state directory, which selects that
+ * directory.
  */
 final class ReleasedFollowers implements AutoCloseable {
   private final CloseStack resources = new CloseStack();
@@ -54,9 +55,13 @@ final class ReleasedFollowers implements AutoCloseable {
     String address = resources.push(PortBlock.reserve()).getAddress(0).toString();
     Path stateDirectory = directory.resolve("account-state");
     for (String prefix : List.of(".catalogue-", ".locations-")) {
-      Files.move(
-          stateDirectory.resolve(prefix + "127.0.0.1-9420.gz"),
-          stateDirectory.resolve(prefix + address.replace(':', '-') + ".gz"));
+      try (var files = Files.newDirectoryStream(stateDirectory, prefix + "127.0.0.1-9420.gz*")) {
+        for (Path file : files) {
+          String name = file.getFileName().toString();
+          Files.move(
+              file, file.resolveSibling(name.replace("127.0.0.1-9420", address.replace(':', '-'))));
+        }
+      }
     }
     Path keysFile = Files.copy(directory.resolve("account.keys"), stateDirectory.resolve("keys"));
     var overrides =
