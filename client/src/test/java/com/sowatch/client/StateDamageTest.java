@@ -16,6 +16,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,6 +120,19 @@ class StateDamageTest extends ViewerFixture {
 
     assertStateIsWhole("the directory");
     assertThat(countFetchedPiecesAfterRestart()).isZero();
+  }
+
+  /** As on a full disk, the parent exists, and creating a directory in it fails. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void playsFromMemoryIfTheDirectoryCannotBeCreated() throws IOException {
+    startServer(Behavior.HONEST);
+
+    try (Viewer viewer = Viewer.createBuilder(this, Path.of("/proc/sowatch/state")).start()) {
+      OpenTitle title = viewer.openTitle("title");
+
+      assertThat(Channels.newInputStream(title.openChannel()).readAllBytes()).isEqualTo(content);
+    }
   }
 
   @Test

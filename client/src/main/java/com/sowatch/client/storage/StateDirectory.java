@@ -7,6 +7,8 @@ import com.sowatch.source.net.LogThrottle;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -81,7 +83,7 @@ public final class StateDirectory implements AutoCloseable {
   }
 
   static StateDirectory open(Path path, OfferLog.Machine machine) throws IOException {
-    Path directory = Files.createDirectories(path).toRealPath();
+    Path directory = createDirectory(path);
     if (!LOCKED_DIRECTORIES.add(directory)) {
       throw new InUseException(directory);
     }
@@ -93,6 +95,29 @@ public final class StateDirectory implements AutoCloseable {
     } catch (IOException e) {
       LOCKED_DIRECTORIES.remove(directory);
       throw e;
+    }
+  }
+
+  /**
+   * Returns the real path. A full or failing disk is tolerated as for any later write, each of
+   * which tries again. A path that is not permitted, or leads through a file, is the caller's
+   * error.
+   */
+  private static Path createDirectory(Path path) throws IOException {
+    try {
+      return Files.createDirectories(path).toRealPath();
+    } catch (AccessDeniedException | FileAlreadyExistsException e) {
+      throw e;
+    } catch (IOException e) {
+      Path absolutePath = path.toAbsolutePath();
+      Path ancestor = absolutePath;
+      while (ancestor != null && !Files.exists(ancestor)) {
+        ancestor = ancestor.getParent();
+      }
+      if (ancestor == null || !Files.isDirectory(ancestor)) {
+        throw e;
+      }
+      return ancestor.toRealPath().resolve(ancestor.relativize(absolutePath));
     }
   }
 
@@ -163,7 +188,7 @@ public final class StateDirectory implements AutoCloseable {
 
   private void checkFormat() throws IOException {
     String format = Objects.requireNonNullElse(readText("format"), "").strip();
-    if (format.equals(FORMAT)) {
+    if (format.equals(FORMAT) || !Files.exists(directory)) {
       return;
     }
     if (format.matches("sowatch-viewer-state/[0-9]+")) {
