@@ -59,9 +59,7 @@ public final class UploadGate {
    */
   public Verdict admitTicketed(Upload upload, Ticket ticket, int titleId, long nowMs) {
     long endMs = ticket.getUploadEndMs(nowMs);
-    if (ticket.sourceIncarnation() != incarnation
-        || ticket.titleId() != titleId
-        || nowMs >= endMs) {
+    if (!isValid(ticket, titleId, nowMs) || nowMs >= endMs) {
       return Verdict.INVALID_TICKET;
     }
     if (isQuotaExhausted()) {
@@ -75,9 +73,19 @@ public final class UploadGate {
     return Verdict.ADMITTED;
   }
 
-  /** Returns whether {@code ticket} is for this process, has not expired, and could get a slot. */
+  /**
+   * Returns whether {@code ticket} is for this process and {@code titleId}, and has not expired.
+   * Without that, no answer may depend on what the source holds.
+   */
+  public boolean isValid(Ticket ticket, int titleId, long nowMs) {
+    return ticket.sourceIncarnation() == incarnation
+        && ticket.titleId() == titleId
+        && nowMs < ticket.expiryMs();
+  }
+
+  /** Returns whether {@code ticket} is valid for its own title, and could get a slot. */
   public boolean isCurrent(Ticket ticket, long nowMs) {
-    return ticket.sourceIncarnation() == incarnation && nowMs < ticket.expiryMs() && slotCount > 0;
+    return isValid(ticket, ticket.titleId(), nowMs) && slotCount > 0 && !isQuotaExhausted();
   }
 
   /** Admits a request on a server's direct path. */
@@ -123,13 +131,13 @@ public final class UploadGate {
     }
   }
 
-  /** Admits ticketed uploads until those that end from now on have sent {@code byteCount}. */
+  /** Admits ticketed uploads until {@code byteCount} more bytes have been charged. */
   public void setQuotaBytes(long byteCount) {
     Arguments.checkRange("upload quota in bytes", byteCount, 0, Long.MAX_VALUE);
     remainingQuotaBytes = byteCount;
   }
 
-  /** Call at the end of each upload. */
+  /** Call at the end of each upload, or as its bytes pass if it spans several pieces. */
   public void chargeQuota(long sentBytes) {
     remainingQuotaBytes -= sentBytes;
   }

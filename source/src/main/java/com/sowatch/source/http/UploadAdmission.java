@@ -44,6 +44,9 @@ public final class UploadAdmission {
   /** The most concurrent transfers that any bitrate needs. */
   private static final int MAX_DIRECT_UPLOADS_PER_VIEWER = Limits.MAX_LIST_SIZE;
 
+  private static final String INVALID_TICKET_MESSAGE =
+      "ticket has expired, is outside its window, or is for another title or incarnation";
+
   private final UploadGate gate;
 
   /** Oldest first. */
@@ -171,6 +174,7 @@ public final class UploadAdmission {
         Ticket ticket =
             ticketVerifier.verifyTicket(
                 authorization.substring(PieceProtocol.TICKET_PREFIX.length()));
+        checkTicket(ticket, titleId);
         if (revokedSubjects.get().containsPeer(TicketSubjects.findViewerId(ticket.subject()))) {
           throw refuseUnauthorized("the ticket is of a revoked subject");
         }
@@ -189,6 +193,12 @@ public final class UploadAdmission {
     }
     throw refuseUnauthorized(
         "Authorization holds no ticket" + (keys == null ? "" : " or access pass"));
+  }
+
+  private synchronized void checkTicket(Ticket ticket, int titleId) throws RefusedException {
+    if (!gate.isValid(ticket, titleId, MonotonicClock.readMs())) {
+      throw refuseUnauthorized(INVALID_TICKET_MESSAGE);
+    }
   }
 
   /** Refuses a ticket or pass that was issued for other content than that of {@code heldDigest}. */
@@ -222,8 +232,7 @@ public final class UploadAdmission {
             ? gate.admitDirect(upload, nowMs)
             : gate.admitTicketed(upload, ticket, titleId, nowMs);
     if (verdict == UploadGate.Verdict.INVALID_TICKET) {
-      throw refuseUnauthorized(
-          "ticket has expired, is outside its window, or is for another title or incarnation");
+      throw refuseUnauthorized(INVALID_TICKET_MESSAGE);
     }
     if (verdict != UploadGate.Verdict.ADMITTED) {
       busyCount++;
@@ -267,11 +276,16 @@ public final class UploadAdmission {
     }
   }
 
-  /** Call once for every admitted upload. */
+  /** Charges {@code sentBytes} to the quota, and returns whether some of it remains. */
+  public synchronized boolean chargeQuota(long sentBytes) {
+    gate.chargeQuota(sentBytes);
+    return !gate.isQuotaExhausted();
+  }
+
+  /** Call once for every admitted upload, after its bytes have been charged to the quota. */
   public synchronized void endUpload(UploadGate.Upload upload, long sentBytes, boolean isComplete) {
     releaseSlot(upload);
     byteCount += sentBytes;
-    gate.chargeQuota(sentBytes);
     long nowMs = MonotonicClock.readMs();
     busyMs += nowMs - busySinceMs;
     busySinceMs = nowMs;

@@ -363,6 +363,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     if (upload != null) {
       upload.isEnded = true;
       upload.reportEnd();
+      server.admission().chargeQuota(upload.getSentBytes());
       server.admission().endUpload(upload, upload.getSentBytes(), isComplete);
       upload = null;
       addUploadCount(-1);

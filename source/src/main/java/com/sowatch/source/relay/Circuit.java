@@ -1,6 +1,5 @@
 package com.sowatch.source.relay;
 
-import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Relay;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.source.UploadGate;
@@ -25,23 +24,15 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a channel to close.
 final class Circuit implements UploadGate.Upload {
-  /** What may pass in each frame outside the window: a TLS handshake, or refusals. */
-  private static final int SOURCE_ALLOWANCE_BYTES = 8 << 10;
-
-  /** The requests of a frame, for the smallest pieces. */
-  private static final int VIEWER_ALLOWANCE_BYTES = 64 << 10;
-
   private static final int PAIRING_TIMEOUT_MS = 5_000;
   private static final int MAX_QUEUED_BYTES = 64 << 10;
-
-  /** The rate may be exceeded by what it allows in this time. */
-  private static final int BURST_MS = 50;
 
   /** The slot is freed after this long without bytes. */
   private static final int IDLE_MS = 100;
 
   private final UploadAdmission admission;
   private final SourceInterceptor interceptor;
+  private final LeaseAllowance allowance;
   private final EventLoop eventLoop;
   private final Runnable onClosed;
   private final Queue<ByteBuf> toViewer = new ArrayDeque<>();
@@ -57,28 +48,22 @@ final class Circuit implements UploadGate.Upload {
   private boolean isClosed;
   private int queuedBytes;
 
-  // What is left of the allowances, and when they are restored.
-  private int sourceAllowanceBytes;
-  private int viewerAllowanceBytes;
-  private long allowanceEndMs = Long.MIN_VALUE;
-
   // The upload, if there is one.
   private boolean hasSlot;
   private long uploadEndMs;
   private long uploadedBytes;
-
-  /** The generic cell rate algorithm's state: when the bytes so far have passed at the rate. */
-  private double drainedMs;
 
   private long forwardedMs;
 
   Circuit(
       UploadAdmission admission,
       SourceInterceptor interceptor,
+      LeaseAllowance allowance,
       EventLoop eventLoop,
       Runnable onClosed) {
     this.admission = admission;
     this.interceptor = interceptor;
+    this.allowance = allowance;
     this.eventLoop = eventLoop;
     this.onClosed = onClosed;
   }
@@ -106,13 +91,13 @@ final class Circuit implements UploadGate.Upload {
       data.release();
       return;
     }
-    restoreAllowances(MonotonicClock.readMs());
+    allowance.restoreBytes(MonotonicClock.readMs());
     if (end == source) {
       toViewer.add(data);
       queuedBytes += data.readableBytes();
     } else {
       toSource.add(data);
-      viewerAllowanceBytes -= data.readableBytes();
+      allowance.chargeViewer(data.readableBytes());
     }
     forwardQueues();
   }
@@ -123,12 +108,12 @@ final class Circuit implements UploadGate.Upload {
       return;
     }
     long nowMs = MonotonicClock.readMs();
-    restoreAllowances(nowMs);
+    allowance.restoreBytes(nowMs);
     long nextMs = pairingEndMs;
     if (viewer != null && source != null && ticket != null) {
       nextMs = Math.min(ticket.expiryMs(), forwardToViewer(viewer, ticket, nowMs));
       viewer.flush();
-      if (viewerAllowanceBytes < 0 || !source.isWritable()) {
+      if (allowance.isViewerExhausted() || !source.isWritable()) {
         nextMs = nowMs;
       } else if (!toSource.isEmpty()) {
         while (!toSource.isEmpty()) {
@@ -137,7 +122,7 @@ final class Circuit implements UploadGate.Upload {
         source.flush();
       }
     }
-    if (nextMs <= nowMs || viewerAllowanceBytes < 0) {
+    if (nextMs <= nowMs || allowance.isViewerExhausted()) {
       close();
     } else if (!isClosed) {
       if (source != null) {
@@ -178,18 +163,20 @@ final class Circuit implements UploadGate.Upload {
     while (!toViewer.isEmpty() && target.isWritable() && nextMs == Long.MAX_VALUE) {
       int length = toViewer.element().readableBytes();
       int waitMs = Relay.findWaitMs(current, nowMs);
-      if (!hasSlot && length <= sourceAllowanceBytes) {
-        sourceAllowanceBytes -= length;
-      } else if (!hasSlot && (waitMs != 0 || !tryTakeSlot(current))) {
-        nextMs = nowMs + Math.max(0, waitMs);
-        continue;
-      } else if (drainedMs > nowMs + BURST_MS) {
-        nextMs = (long) Math.ceil(drainedMs) - BURST_MS;
-        continue;
-      } else {
-        drainedMs = Math.max(drainedMs, (double) nowMs) + length / Relay.getBytesPerMs(current);
+      if (hasSlot || !allowance.tryChargeSource(length)) {
+        if (!hasSlot && (waitMs != 0 || !tryTakeSlot(current))) {
+          nextMs = nowMs + Math.max(0, waitMs);
+          continue;
+        }
+        if (allowance.getNextSendMs() > nowMs) {
+          nextMs = allowance.getNextSendMs();
+          continue;
+        }
+        allowance.chargeRate(length / Relay.getBytesPerMs(current), nowMs);
         uploadedBytes += length;
         forwardedMs = nowMs;
+        // Pieces have no visible end inside TLS, so the quota cannot wait for one.
+        nextMs = admission.chargeQuota(length) ? nextMs : nowMs;
       }
       queuedBytes -= length;
       var unused = target.write(toViewer.remove());
@@ -212,14 +199,6 @@ final class Circuit implements UploadGate.Upload {
       hasSlot = false;
       interceptor.onUploadEnded();
       admission.endUpload(this, uploadedBytes, isComplete);
-    }
-  }
-
-  private void restoreAllowances(long nowMs) {
-    if (nowMs >= allowanceEndMs) {
-      allowanceEndMs = nowMs + LeaseWindow.FRAME_MS;
-      sourceAllowanceBytes = SOURCE_ALLOWANCE_BYTES;
-      viewerAllowanceBytes = VIEWER_ALLOWANCE_BYTES;
     }
   }
 

@@ -5,6 +5,7 @@ import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.source.http.PieceServer;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.net.TcpListener;
+import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.runtime.SourceInterceptor;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -42,6 +43,7 @@ public final class RelayServer {
   private final PieceServer pieceServer;
   private final SourceInterceptor interceptor;
   private final Map<Long, Circuit> circuitsByLeaseId = new HashMap<>();
+  private final Map<Long, LeaseAllowance> allowancesByLeaseId = new HashMap<>();
 
   public RelayServer(
       PieceServer pieceServer, UploadAdmission admission, SourceInterceptor interceptor) {
@@ -180,10 +182,21 @@ public final class RelayServer {
     if (existing != null && existing.hasEnd(ticket)) {
       existing.close();
     }
+    long nowMs = MonotonicClock.readMs();
+    allowancesByLeaseId
+        .entrySet()
+        .removeIf(entry ->
+            !circuitsByLeaseId.containsKey(entry.getKey()) && entry.getValue().hasLapsed(nowMs));
+    LeaseAllowance allowance =
+        allowancesByLeaseId.computeIfAbsent(leaseId, ignored -> new LeaseAllowance());
     return circuitsByLeaseId.computeIfAbsent(
         leaseId,
         ignored ->
             new Circuit(
-                admission, interceptor, eventLoop, () -> circuitsByLeaseId.remove(leaseId)));
+                admission,
+                interceptor,
+                allowance,
+                eventLoop,
+                () -> circuitsByLeaseId.remove(leaseId)));
   }
 }

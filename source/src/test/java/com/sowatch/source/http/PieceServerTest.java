@@ -245,6 +245,22 @@ class PieceServerTest {
   }
 
   @Test
+  void invalidTicketLearnsNothingAboutTheHeldPieces() throws Exception {
+    long expiryMs = MonotonicClock.readMs() + 30_000;
+    for (String ticket :
+        List.of(
+            signTicket(new Ticket(1, 2, TITLE_ID + 1, INCARNATION, expiryMs, 0, 0)),
+            signTicket(new Ticket(1, 2, TITLE_ID, INCARNATION + 1, expiryMs, 0, 0)),
+            createTicket(1, -1))) {
+      HttpResponse<byte[]> held = fetchPath("pieces/0", ticket);
+      HttpResponse<byte[]> absent = fetchPath("pieces/1", ticket);
+
+      assertThat(absent.statusCode()).isEqualTo(held.statusCode()).isEqualTo(403);
+      assertThat(absent.body()).isEqualTo(held.body());
+    }
+  }
+
+  @Test
   void onlyAPassForViewerZeroGetsTheRevocations() throws Exception {
     String servicePass =
         PieceProtocol.PASS_PREFIX + keyRing.deriveAccessKeys().issuePass(0, TITLE_ID, expiry);

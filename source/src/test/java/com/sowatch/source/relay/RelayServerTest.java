@@ -152,6 +152,37 @@ class RelayServerTest {
   }
 
   @Test
+  void reconnectionDoesNotRestoreTheViewersAllowance() throws IOException {
+    Ticket viewerTicket = createTicket(1, Relay.VIEWER_END, 30_000, LeaseWindow.WHOLE);
+    Ticket sourceTicket = createTicket(1, Relay.SOURCE_END, 30_000, LeaseWindow.WHOLE);
+    Socket source = dialRelay(sourceTicket);
+    sendFrame(dialRelay(viewerTicket), RelayEncoder.DATA_FRAME, new byte[10_000]);
+    assertThat(source.getInputStream().readNBytes(10_000)).hasSize(10_000);
+    source.shutdownOutput();
+    assertThat(countBytesUntilClosed(source)).isZero();
+
+    Socket secondSource = dialRelay(sourceTicket);
+    Socket secondViewer = dialRelay(viewerTicket);
+    for (int count = 0; count < 5; count++) {
+      sendFrame(secondViewer, RelayEncoder.DATA_FRAME, new byte[10_000]);
+      assertThat(secondSource.getInputStream().readNBytes(10_000)).hasSize(10_000);
+    }
+    sendFrame(secondViewer, RelayEncoder.DATA_FRAME, new byte[10_000]);
+
+    assertThat(secondSource.getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
+  void forwardingEndsAtTheQuota() throws IOException {
+    admission.setQuotaBytes(100_000);
+    Socket viewer = dialRelay(createTicket(1, Relay.VIEWER_END, 10_000, LeaseWindow.WHOLE));
+    sendPiece(dialRelay(createTicket(1, Relay.SOURCE_END, 10_000, LeaseWindow.WHOLE)));
+
+    assertThat(countBytesUntilClosed(viewer)).isEqualTo(100_000);
+    assertThat(admission.isQuotaExhausted()).isTrue();
+  }
+
+  @Test
   void circuitLastsUntilTheViewersLatestTicketExpires() throws IOException, InterruptedException {
     Socket viewer = dialRelay(createTicket(1, Relay.VIEWER_END, 2_000, LeaseWindow.WHOLE));
     Socket source = dialRelay(createTicket(1, Relay.SOURCE_END, 2_000, LeaseWindow.WHOLE));
