@@ -513,6 +513,18 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/RevocationStatus'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/revocations/lost-undos:
+    post:
+      summary: Report the ids of revocations that are in force although they had been undone. Their subjects are then listed as restored.
+      x-access: account
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, items: {type: string}}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: boolean}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/revocations/states:
     get:
       summary: A title state page of the revocations, as in docs/protocol.md. The bearer token is that of /v1/catalogue/unavailable-ids.

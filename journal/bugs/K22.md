@@ -18,4 +18,6 @@ The first version of the probe had two faults of its own: [delivery-7](delivery-
 
 **Narrowed: the sample.** A server's answer now says how long ago a tracker confirmed its states. That holds for all of its titles, so every probe also asks the server with the latest confirmation, once any probe has found it. The sample of 32 moves through the servers in order instead of at random: a title in steady demand reaches 192 servers a minute while the rate allows. Asking all was rejected, since each server costs a TLS connection and a thread, and in an outage of all trackers none knows anything. `WithdrawalProbeTest.serverThatReachesTheTrackersIsAskedAboutEveryTitle`, with 200 servers, fails without the preference.
 
-**Reported.** Each poll of the catalogue names its follower and the position that it enforces, and a follower polls again within a second of a change. So `withdraw-title` and `status` name those that have not confirmed. The position is confirmed from memory: a follower that crashes before its copy is written, and restarts cut off, has forgotten the withdrawal.
+**Reported.** Each poll of the catalogue names its follower and the position that it enforces, and a follower polls again within a second of a change. So `withdraw-title` and `status` name those that have not confirmed. A follower confirms only what it [has stored](unstored-confirmation.md).
+
+**Revocations** take [the same paths](../revocation-paths.md), and `subject revoke` names the same processes. The same case stays open: `RevocationLimitsTest.accountServiceThatReachesNobodyWhoKnowsRefusesARevokedUser`.

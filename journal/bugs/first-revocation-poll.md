@@ -10,4 +10,6 @@ Found by a model testing the login. An account service started without its store
 Refusing until the first poll would stop a restarted service during an outage, since it stores no copy while nobody has been revoked.
 Servers only poll sooner, because their check must not block. They granted nothing in the test, before or after.
 
-**Test.** The system test `access/new_follower_grants_revoked_subject`.
+**A slow first poll.** After those 2 s, a service without a stored copy still granted the user. It now answers 503 until its first update, if any tracker has answered it. A server waits up to 2 s for that update before it listens, and then has [the other paths](../revocation-paths.md). One that reaches nobody is [K22](K22.md).
+
+**Tests.** `RevocationFollowerTest`, and the system test `access/new_follower_grants_revoked_subject`.

@@ -10,6 +10,8 @@ Found by a model testing the login. One expired token a second tripped the provi
 
 A service cannot see the fetches of others that share its address at the provider. If that provider's limiter answers something other than 429, it must allow 15 fetches a minute for each service.
 
+The grace itself stays. While the provider is down, no token can be renewed, so without it every viewer would stop when its pass expires. `outage_grace_seconds: 0` turns it off.
+
 **Cost.** The grace opens up to 15 s later, or a minute while forged tokens arrive. A new key then waits up to 6 s.
 
 **Tests.** `JwksTest.expiredTokensShareOneFetch` and `rateLimitOpensNoGrace`, `access/expired_tokens_trip_jwks_rate_limit`.

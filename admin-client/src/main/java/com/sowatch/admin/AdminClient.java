@@ -220,6 +220,11 @@ public final class AdminClient implements AutoCloseable {
     return Set.of(fetchWithPass(path, accessPass, Integer[].class));
   }
 
+  /** Names revocations that are in force although the trackers had ended them. */
+  public void reportLostUndos(List<String> revocationIds) throws IOException {
+    sendUnguardedJson("POST", "/v1/revocations/lost-undos", revocationIds, Boolean.class);
+  }
+
   /** Returns changes of the revocations. {@code accessPass} takes the credential's place. */
   public TitleStatePage fetchSubjectStates(String accessPass, TitleStateQuery query)
       throws IOException {

@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * The revocations, for operators.
  *
- * @param restoredSubjects those that the trackers had lost, and that followers have returned
+ * @param restoredSubjects those whose revocation or undo the trackers had lost, by a follower's
+ *     report
  * @param sequence counts the writes
  * @param storedSequence the latest write that a follower has stored, and so can return after a loss
  */

@@ -8,7 +8,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueStatus.UnconfirmedFollower;
+import com.sowatch.client.HttpAccountClient;
+import com.sowatch.client.TitleWithdrawnException;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SecretFiles;
 import com.sowatch.protocol.content.TitleDescriptor;
@@ -71,17 +74,18 @@ class FollowerConfirmationTest {
 
   @Test
   void accountServiceDoesNotConfirmForAnotherWithItsId() throws IOException {
-    var roles = new SingleTrackerRoles(single);
+    awaitRegistrations();
     // Both have the port 0 in their ids.
-    fixture.resources.push(roles.startAccountService(""));
-    try (AccountService _ = roles.startAccountService("")) {
-      awaitRegistrations();
-    }
+    fixture.resources.push(startPolledAccountService());
+    startPolledAccountService().close();
     TitleDescriptor film = fixture.awaitDescriptor(fixture.provider.issueToken("alice"), "film");
 
     withdrawFilm(film);
 
-    assertThat(listUnconfirmedIds()).singleElement().asString().endsWith(":0");
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(listUnconfirmedIds()).singleElement().asString().endsWith(":0"));
   }
 
   @Test
@@ -97,6 +101,21 @@ class FollowerConfirmationTest {
     assertThat(listUnconfirmedIds()).contains("server-1");
     Files.delete(temporaryPath);
     await().atMost(TIMEOUT).until(this::listUnconfirmedIds, List::isEmpty);
+  }
+
+  /** A service knows the id of series/1, which is withdrawn, only from a poll. */
+  private AccountService startPolledAccountService() throws IOException {
+    AccountService service =
+        new SingleTrackerRoles(single).startAccountService("grants_copies: true");
+    int titleId = single.client.getTitle("series/1").title().id();
+    var client = new HttpAccountClient(service.getUri());
+    Credential credential = client.fetchCredential(null).credential();
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() ->
+            assertThatThrownBy(() -> client.fetchCopyDescriptor(titleId, credential))
+                .isInstanceOf(TitleWithdrawnException.class));
+    return service;
   }
 
   private void withdrawFilm(TitleDescriptor film) {

@@ -384,6 +384,7 @@ class OpenApiTest {
     callRoutes("PUT /v1/revocations/subjects/alice", "GET /v1/revocations");
     callRoute(
         "POST /v1/revocations/polls", "{'version':'','is_stored':false,'missing_revocations':[]}");
+    callRoute("POST /v1/revocations/lost-undos", "['1']");
     callRoutes("DELETE /v1/revocations/subjects/alice");
   }
 

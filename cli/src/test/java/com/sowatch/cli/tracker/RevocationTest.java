@@ -100,6 +100,24 @@ class RevocationTest {
     assertThat(fetchStatus().subjects()).containsExactly("early", "late");
   }
 
+  @Test
+  void restoreReportsALostUndo() throws Exception {
+    Path backup = directory.resolve("backup.zip");
+    String token = fixture.provider.issueToken("alice");
+    single.runner.runCommand("subject", "revoke", "alice", "--wait=90");
+    single.runner.runCommand("backup", backup);
+    single.runner.runCommand("subject", "revoke", "alice", "--undo");
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> fixture.createClient(token).fetchCredential(null) != null);
+
+    single.restoreBackup(backup);
+
+    await().atMost(TIMEOUT).until(() -> fetchStatus().restoredSubjects(), List.of("alice")::equals);
+    assertThat(single.client.getStatus().warnings()).anyMatch(text -> text.contains("revocations"));
+  }
+
   private OpenTitle openFilm(String subject) throws IOException {
     OpenTitle title =
         fixture

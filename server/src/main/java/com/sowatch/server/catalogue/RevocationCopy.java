@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,14 +26,23 @@ final class RevocationCopy {
    *
    * @param version empty unless {@code revocations} are exactly those of a current tracker
    * @param states revocations that the list lacks, and undos; null in a file of release 0.4.0
+   * @param endedIds the latest revocations that the trackers have ended, oldest first; null
+   *     likewise
    */
   record Content(
       String version,
       long sequence,
       List<Revocation> revocations,
-      @Nullable Set<TitleState> states) {
-    static final Content EMPTY = new Content("", 0, List.of(), Set.of());
+      @Nullable Set<TitleState> states,
+      @Nullable List<String> endedIds) {
+    static final Content EMPTY = new Content("", 0, List.of(), Set.of(), List.of());
+
+    List<String> getEndedIds() {
+      return Objects.requireNonNullElse(endedIds, List.of());
+    }
   }
+
+  private static final int MAX_ENDED_ID_COUNT = 10_000;
 
   final Content content;
   final RevokedSubjects subjects;
@@ -84,7 +94,34 @@ final class RevocationCopy {
         .values()
         .removeIf(state -> newIds.contains(state.titleId()) && state.version() <= sequence);
     return new RevocationCopy(
-        new Content(version, sequence, revocations, new HashSet<>(states.values())), newIds);
+        new Content(
+            version, sequence, revocations, new HashSet<>(states.values()), content.endedIds),
+        newIds);
+  }
+
+  /** Removes the revocations that the trackers have ended, and remembers their ids. */
+  RevocationCopy endRevocations(Set<String> ids) {
+    RevocationCopy remaining =
+        replaceList(
+            "",
+            content.sequence,
+            content.revocations.stream().filter(each -> !ids.contains(each.id())).toList());
+    List<String> endedIds =
+        Stream.concat(content.getEndedIds().stream(), ids.stream()).distinct().toList();
+    return new RevocationCopy(
+        new Content(
+            "",
+            content.sequence,
+            remaining.content.revocations,
+            remaining.content.states,
+            endedIds.stream().skip(Math.max(0, endedIds.size() - MAX_ENDED_ID_COUNT)).toList()),
+        remaining.listedIds);
+  }
+
+  /** Returns the ids of listed revocations that the trackers had ended before. */
+  List<String> findRevivedIds() {
+    Set<String> endedIds = new HashSet<>(content.getEndedIds());
+    return content.revocations.stream().map(Revocation::id).filter(endedIds::contains).toList();
   }
 
   /**
@@ -123,7 +160,12 @@ final class RevocationCopy {
     return newStates.equals(content.states)
         ? this
         : new RevocationCopy(
-            new Content(content.version, content.sequence, content.revocations, newStates),
+            new Content(
+                content.version,
+                content.sequence,
+                content.revocations,
+                newStates,
+                content.endedIds),
             listedIds);
   }
 

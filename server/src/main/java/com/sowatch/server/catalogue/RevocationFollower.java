@@ -52,6 +52,9 @@ public final class RevocationFollower implements AutoCloseable {
   private volatile long currentUntilMs = Long.MIN_VALUE;
   private volatile Runnable storageListener = () -> {};
 
+  // Owned by the polling thread.
+  private String checkedVersion = "";
+
   private RevocationFollower(AdminClient admin, @Nullable Path catalogueFile) {
     this.admin = admin;
     file =
@@ -180,6 +183,8 @@ public final class RevocationFollower implements AutoCloseable {
     if (update.isCurrent()) {
       updateCopy(RevocationCopy::discardLaterStates);
       currentUntilMs = MonotonicClock.readMs() + 2 * MAX_POLL_INTERVAL_MS;
+      firstUpdate.countDown();
+      reportLostUndos(update.version());
     }
   }
 
@@ -218,13 +223,18 @@ public final class RevocationFollower implements AutoCloseable {
     }
     Set<String> endedIds = new HashSet<>(Lists.transform(batch, Revocation::id));
     Objects.requireNonNull(update.revocations()).forEach(each -> endedIds.remove(each.id()));
-    updateCopy(old ->
-        old.replaceList(
-            "",
-            old.content.sequence(),
-            old.content.revocations().stream()
-                .filter(each -> !endedIds.contains(each.id()))
-                .toList()));
+    updateCopy(old -> old.endRevocations(endedIds));
+  }
+
+  /** The trackers only mark these for the operator, since a follower must end no revocation. */
+  private void reportLostUndos(String version) throws IOException {
+    if (!version.equals(checkedVersion)) {
+      for (List<String> ids :
+          Lists.partition(copy.findRevivedIds(), RevocationPoll.MAX_MISSING_COUNT)) {
+        admin.reportLostUndos(ids);
+      }
+      checkedVersion = version;
+    }
   }
 
   private synchronized void updateCopy(UnaryOperator<RevocationCopy> change) {

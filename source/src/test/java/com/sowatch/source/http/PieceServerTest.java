@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.ViewerIds;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.auth.KeyRing;
@@ -23,6 +24,7 @@ import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.storage.StoredPiece;
 import com.sowatch.source.tls.PinnedTls;
 import com.sowatch.source.tls.SourceIdentity;
+import com.sowatch.testing.ExpectedFailure;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
@@ -258,6 +260,15 @@ class PieceServerTest {
       assertThat(absent.statusCode()).isEqualTo(held.statusCode()).isEqualTo(403);
       assertThat(absent.body()).isEqualTo(held.body());
     }
+  }
+
+  @Test
+  @ExpectedFailure("pass-reuse")
+  void viewersIdPassOpensNoLaterContentUnderItsId() throws Exception {
+    // The pass is issued for a title that is then lost, and this server's title reuses the id.
+    String pass = keyRing.deriveAccessKeys().issuePass(ViewerIds.MIN_VIEWER_ID, TITLE_ID, expiry);
+
+    assertThat(fetchPiece(PieceProtocol.PASS_PREFIX + pass).statusCode()).isEqualTo(403);
   }
 
   @Test

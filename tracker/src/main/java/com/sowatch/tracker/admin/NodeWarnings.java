@@ -55,7 +55,7 @@ public final class NodeWarnings {
     int count = control.getStore().getRevocations().getStatus().restoredSubjects().size();
     return count == 0
         ? null
-        : "the trackers had lost the revocations of %d subjects, which are in force again; see `sowatch subject list`, and repeat or undo each"
+        : "the trackers had lost writes to the revocations of %d subjects, which are in force again; see `sowatch subject list`, and repeat or undo each"
             .formatted(count);
   }
 

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.admin;
 
+import com.google.common.collect.Sets;
 import com.sowatch.admin.Revocation;
 import com.sowatch.admin.RevocationPoll;
 import com.sowatch.http.Access;
@@ -41,6 +42,15 @@ public final class RevocationRoutes {
         (call, guard) -> {
           revocations.undoRevocation(guard, parseSubject(call));
           return revocations.getStatus();
+        });
+    Routes.addJsonRoute(
+        http,
+        "POST",
+        "/v1/revocations/lost-undos",
+        Access.ACCOUNT,
+        call -> {
+          revocations.markLostUndos(Sets.newHashSet(call.readJson(String[].class)));
+          return true;
         });
     Routes.addJsonRoute(
         http,

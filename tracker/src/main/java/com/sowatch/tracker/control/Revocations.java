@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +137,26 @@ public final class Revocations {
   void applyTo(DataPlane dataPlane) {
     Snapshot current = readSnapshot();
     dataPlane.setRevokedSubjects(current.subjects, current.stateLog, current.head.sequence);
+  }
+
+  /**
+   * Marks those of these revocations that are in force as restored, for the operator's decision.
+   */
+  public void markLostUndos(Set<String> ids) throws InterruptedException {
+    Predicate<Entry> isUnmarked = each -> !each.isRestored && ids.contains(each.id);
+    // Every follower reports the same ids, and only the first needs a transaction.
+    if (readSnapshot().entries.stream().noneMatch(isUnmarked)) {
+      return;
+    }
+    store.runTransaction(draft -> {
+      List<Entry> entries = readEntries(draft).stream().filter(isUnmarked).toList();
+      entries.forEach(
+          each -> putEntry(draft, new Entry(each.id, each.subject, true, each.sequence)));
+      if (!entries.isEmpty()) {
+        advanceHead(draft);
+      }
+      return true;
+    });
   }
 
   /** Returns the revoked and the released keys, in the order of their writes. */
