@@ -67,7 +67,7 @@ final class ScriptedClient {
   private int acceptedPieceCount;
   private int latePieceCount;
   HoldingsUpdate update = new HoldingsUpdate(0, 0, true, List.of());
-  private List<SourceFailure> failures = List.of();
+  List<SourceFailure> failures = List.of();
 
   ScriptedClient(ShardFixture fixture, long peerId, Role role, int group) {
     this.fixture = fixture;

@@ -1,5 +1,7 @@
 package com.sowatch.core;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.assignment.LeaseLedger;
@@ -147,11 +149,41 @@ class ShardCapacityTest {
     assertThat(fixture.findSourceId(0, 5)).isEqualTo(serverId);
   }
 
-  /** The largest shard of docs/performance.md, in a heap of 6 GB with seven replicas. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void smallerShareEvictsDormantPeersAndAdmitsViewersAtOnce(boolean hasNewLeader) {
+    fixture.shard.setCapacity(new ShardCapacity(3 << 20));
+    long serverId = fixture.addServer(0, 1).peerId;
+    List<ScriptedClient> peers = new ArrayList<>();
+    ScriptedClient peer = addDormantPeer();
+    for (; fixture.shard.hasMember(peer.peerId); peer = addDormantPeer()) {
+      peers.add(peer);
+    }
+    if (hasNewLeader) {
+      fixture.electLeader();
+      fixture.advanceTime(8_000);
+    }
+
+    fixture.shard.setCapacity(new ShardCapacity(2 << 20));
+
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(serverId);
+    fixture.advanceTime(200_000);
+    List<ScriptedClient> evicted = peers.stream().filter(each -> each.sendHeartbeat().refusal() != null).toList();
+    assertThat(evicted.size()).isBetween(peers.size() / 6, peers.size() / 3);
+    fixture.advanceTime(100_000);
+    assertThat(evicted).allMatch(each -> each.sendHeartbeat().refusal() != null);
+    assertThat(countStoredRanges()).isGreaterThanOrEqualTo(20L * peers.size());
+    fixture.advanceTime(100_000);
+    assertThat(peers).allMatch(each -> fixture.shard.hasMember(each.peerId) != evicted.contains(each));
+    assertThat(peers).allMatch(each -> (each.sendHeartbeat().refusal() != null) == evicted.contains(each));
+  }
+
+  /** The largest shard of docs/performance.md, in a heap of 6 GB with seven replicas, beside
+   * 1,600 MiB for the map, the catalogue and responses. */
   @Test
   void documentedShardFitsItsShareOfTheHeap() {
     int scaleDivisor = 20;
-    fixture.shard.setCapacity(new ShardCapacity(((6L << 30) - (64 << 20)) / 7 / scaleDivisor));
+    fixture.shard.setCapacity(new ShardCapacity(((6L << 30) - (1_600L << 20)) / 7 / scaleDivisor));
     fixture.addServer(0, 60_000);
 
     for (int i = 0; i < 200_000 / scaleDivisor; i++) {
@@ -220,6 +252,15 @@ class ShardCapacityTest {
     fixture.advanceTime(1_000);
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8L << 20);
+  }
+
+  private ScriptedClient addDormantPeer() {
+    ScriptedClient peer = fixture.addViewer(0);
+    peer.slotCount = 0;
+    peer.wakeShardId = 1;
+    peer.reportHoldings(
+        IntStream.range(100, 120).mapToObj(titleId -> new Holding(titleId, RangeSet.of(0, 100))).toArray(Holding[]::new));
+    return peer;
   }
 
   private ScriptedClient addCachePeer(int titleCount, RangeSet pieces) {

@@ -130,7 +130,7 @@ final class ShardFixture {
     return reply;
   }
 
-  private void commitBatch() {
+  void commitBatch() {
     Batch batch = shard.sealBatch();
     if (batch == null) {
       return;

@@ -208,7 +208,7 @@ public final class Rows {
     }
   }
 
-  void addRemovalListener(IntConsumer listener) {
+  public void addRemovalListener(IntConsumer listener) {
     removalListeners.add(listener);
   }
 

@@ -45,6 +45,7 @@ public final class MemberLayout {
   public static final RowLayout.Segment COUNTED_COPIES = ROW.addSegment(3);
   public static final RowLayout.Segment RETENTION_ADVISOR = ROW.addSegment(2);
   public static final RowLayout.Segment DORMANT_RECORDS = ROW.addSegment(1);
+  public static final RowLayout.Segment DORMANT_BUDGET = ROW.addSegment(1);
   public static final RowLayout.Segment DORMANT_INDEX = ROW.addSegment(2);
   public static final RowLayout.Segment WAKE_PLANNER = ROW.addSegment(4);
 

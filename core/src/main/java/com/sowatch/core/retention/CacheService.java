@@ -92,6 +92,7 @@ public final class CacheService {
   private final RetentionAdvisor advisor;
   private final DormantRecords records;
   private final DormantIndex dormant;
+  private final DormantBudget dormantBudget;
   private final WakePlanner wakes;
   private final ExpiryWheel expiries;
   private final CopyBudget copyBudget;
@@ -127,6 +128,7 @@ public final class CacheService {
     advisor = new RetentionAdvisor(tables, counts, counted);
     records = new DormantRecords(table, tables);
     dormant = new DormantIndex(tables, indexes, records, ranker);
+    dormantBudget = new DormantBudget(rows);
     wakes = new WakePlanner(shardId, tables, locator, ranker, search, records, dormant);
     expiries = new ExpiryWheel(rows, nowMs);
     copyBudget = new CopyBudget(nowMs);
@@ -161,6 +163,20 @@ public final class CacheService {
     counts.setMaxByteCount(
         Math.min(capacity.getMaxCopyCountBytes(), counts.getByteCount() + freeBytes));
     dormant.setCapacity(capacity, freeBytes);
+  }
+
+  /** Returns the state of dormant peers, including evicted ones that have not expired yet. */
+  public long getDormantBytes() {
+    return dormantBudget.getTotalBytes();
+  }
+
+  /** Returns whether the exchange of a member that wants to stay dormant must be refused. */
+  public boolean tryEvictPeer(int peer, long stateBytes, ShardCapacity capacity) {
+    boolean isEvicted = dormantBudget.tryEvictPeer(peer, stateBytes, capacity);
+    if (isEvicted) {
+      dormant.removePeer(peer);
+    }
+    return isEvicted;
   }
 
   /** Returns about what the copy counts and the dormant peers' titles take of the heap. */
@@ -210,6 +226,11 @@ public final class CacheService {
     boolean isEmpty = holdings.getRangeCount(viewer) == 0;
     records.updateRecord(
         viewer, isEmpty ? DormantRecords.NO_SHARD : wakeShardId, paths.getReachability(viewer));
+    if (wakeShardId == DormantRecords.NO_SHARD) {
+      dormantBudget.removePeer(viewer);
+    } else {
+      dormantBudget.addPeer(viewer, holdings.getRangeCount(viewer));
+    }
     boolean hasOrderEnded = recordCopier(viewer, exchange.isCopier());
     int fetchCount = rows.get(viewer, FETCH_COUNT) + exchange.usage().pieceCount();
     rows.set(viewer, FETCH_COUNT, Math.min(fetchCount, MAX_FETCH_COUNT));
@@ -298,6 +319,7 @@ public final class CacheService {
     records.loadInheritedPeers(peer -> {
       countViewer(peer, nowMs);
       dormant.addPeer(peer);
+      dormantBudget.addPeer(peer, holdings.getRangeCount(peer));
     });
     expiries.visitDueRows(nowMs, MAX_EXPIRIES_PER_TICK, peer -> forgetIfSilent(peer, nowMs));
     copyBudget.tick(nowMs);

@@ -176,8 +176,20 @@ public final class Shard {
       int retryMs = exchange.wakeShardId() == null ? 5_000 : DORMANT_RETRY_MS;
       return Reply.refuse(exchange, new Refusal(RefusalReason.OVERLOADED, retryMs), null);
     }
+    if (known != NONE && tryEvictPeer(known, exchange, stateBytes)) {
+      return Reply.refuse(exchange, new Refusal(RefusalReason.OVERLOADED, DORMANT_RETRY_MS), null);
+    }
     int member = known == NONE ? services.lifecycle.addMember(sender.getPeerId(), nowMs) : known;
     return handleMemberExchange(member, sender, exchange, paceMs, nowMs);
+  }
+
+  /** A peer that is uploading stays, as does one that is only audited. */
+  private boolean tryEvictPeer(int member, Exchange exchange, long stateBytes) {
+    return exchange.wakeShardId() != null
+        && exchange.demand() == null
+        && exchange.purpose() != Purpose.AUDIT
+        && !tables.slots.isLeased(member)
+        && services.caches.tryEvictPeer(member, stateBytes, capacity);
   }
 
   private @Nullable Reply handleMemberExchange(

@@ -13,7 +13,8 @@ record StateLimiter(
     SwarmRegistry swarms,
     LeaseLedger ledger,
     CacheService caches) {
-  /** Lets each kind of state grow into the bytes that are free, and returns those in use. */
+  /** Lets each kind of state grow into the bytes that are free, and returns those in use. For
+   * an exchange with a demand, those omit what it may borrow from dormant peers. */
   long updateLimits(ShardCapacity capacity, boolean hasDemand) {
     long rangeCount = tables.holdings.getTotalRangeCount();
     long stateBytes =
@@ -24,6 +25,9 @@ record StateLimiter(
             + (long) swarms.getSwarmCount() * ShardCapacity.INDEXED_TITLE_BYTES
             + tables.histories.getArchivedCount() * ShardCapacity.HISTORY_ENTRY_BYTES
             + caches.estimateBytes();
+    if (hasDemand) {
+      stateBytes -= Math.min(caches.getDormantBytes(), capacity.getMaxBorrowedBytes());
+    }
     long freeBytes = Math.max(0, capacity.getMaxStateBytes(hasDemand) - stateBytes);
     updater.setMaxRangeCount(
         Math.min(capacity.getMaxRangeCount(), rangeCount + freeBytes / ShardCapacity.RANGE_BYTES));
