@@ -1,8 +1,8 @@
 """title-count-heap: ten times the planned 40,000 titles either fit in 2 GiB or are refused.
 
-Titles are registered in batches until one is refused, which must name the remedy, and may not happen
-below three times the planned number. A title must still be withdrawn then. All trackers are then
-killed, and must return with every acknowledged title.
+Titles are registered in batches until one is refused, which must name the remedy, and may not
+happen below three times the planned number. A title is then withdrawn, and all trackers are killed.
+They must return with every acknowledged title.
 
 With --control, only 40,000 titles are registered.
 """
@@ -35,7 +35,7 @@ def check_catalogue() -> tuple[bool, str]:
     cluster = Cluster(java_options={"tracker": "-Xms2g -Xmx2g"}, shard_count=3)
     cluster.start_trackers()
     title_count = register_titles(cluster)
-    cluster.run_sowatch("withdraw-title", "title-0")
+    cluster.run_sowatch("policy", "withdraw-title", "title-0")
     exited = [each.name for each in cluster.trackers.values() if not each.is_running()]
     for tracker in cluster.trackers.values():
         tracker.stop_process(signal.SIGKILL)

@@ -17,8 +17,8 @@ public record ShardCapacity(long heapBytes) {
   public static final int HISTORY_ENTRY_BYTES = 8;
 
   /**
-   * Returns the state from which an exchange adds none. The rest of the share is for snapshots
-   * and garbage. An exchange without a demand, such as a dormant peer's, needs no pass, so it must
+   * Returns the state from which an exchange adds none. The rest of the share is for snapshots and
+   * garbage. An exchange without a demand, such as a dormant peer's, needs no pass, so it must
    * leave room for the others.
    */
   public long getMaxStateBytes(boolean hasDemand) {
@@ -30,14 +30,16 @@ public record ShardCapacity(long heapBytes) {
     return getMaxStateBytes(hasDemand) / 20 * 19;
   }
 
-  /** Returns the state from which dormant peers are evicted. It is above that of their admission. */
+  /**
+   * Returns the state from which dormant peers are evicted. It is above that of their admission.
+   */
   public long getEvictionBytes() {
     return heapBytes / 20 * 11;
   }
 
   /**
-   * Returns how much of dormant peers' state viewers may use before it has expired. It comes from the
-   * room for garbage, and is needed when the share has shrunk.
+   * Returns how much of dormant peers' state viewers may use before it has expired. It comes from
+   * the room for garbage, and is needed when the share has shrunk.
    */
   public long getMaxBorrowedBytes() {
     return heapBytes / 5;

@@ -1,14 +1,14 @@
 package com.sowatch.core;
 
-import com.sowatch.protocol.LeaseWindow;
-import com.sowatch.core.table.ShardTable;
 import static com.sowatch.protocol.LeaseWindow.CELLS_PER_FRAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.SlotTime;
@@ -26,7 +26,8 @@ final class LeaseModel {
 
   private static final int MAX_UNCOVERED_CELL_COUNT = 3;
 
-  private record Lease(long viewerId, long sourceId, long cells, long expiryMs, boolean isOnRelay) {}
+  private record Lease(
+      long viewerId, long sourceId, long cells, long expiryMs, boolean isOnRelay) {}
 
   private static final class Source {
     Endpoint endpoint;
@@ -101,8 +102,10 @@ final class LeaseModel {
   private void recordSource(Sender sender, Exchange exchange, boolean isEchoFresh, long nowMs) {
     Source source = sourcesById.computeIfAbsent(sender.getPeerId(), _ -> new Source());
     source.messageMs = nowMs;
-    int relaySlotCount = exchange.connectivity() == null ? 0 : exchange.connectivity().relaySlotCount();
-    source.relaySlotChangeMs = relaySlotCount == source.relaySlotCount ? source.relaySlotChangeMs : nowMs;
+    int relaySlotCount =
+        exchange.connectivity() == null ? 0 : exchange.connectivity().relaySlotCount();
+    source.relaySlotChangeMs =
+        relaySlotCount == source.relaySlotCount ? source.relaySlotChangeMs : nowMs;
     source.relaySlotCount = relaySlotCount;
     Offer offer = exchange.offer();
     if (offer != null && isEchoFresh) {
@@ -114,19 +117,26 @@ final class LeaseModel {
     }
   }
 
-  private void checkTicket(long viewerId, long sourceId, Ticket ticket, boolean isOnRelay, long nowMs) {
+  private void checkTicket(
+      long viewerId, long sourceId, Ticket ticket, boolean isOnRelay, long nowMs) {
     Source source = sourcesById.get(sourceId);
     assertThat(sourceId).isNotEqualTo(viewerId);
     assertThat(nowMs - source.messageMs).as("silence of source %d", sourceId).isLessThan(20_000);
     long cells = ticket.window().getCells();
     long addedCells = cells & ~formerCellsByLeaseId.getOrDefault(ticket.leaseId(), 0L);
-    assertThat(cells & ~cellsByLeaseId.get(ticket.leaseId())).as("cells that are not logged").isZero();
-    leasesById.put(ticket.leaseId(), new Lease(viewerId, sourceId, cells, nowMs + Timing.LEASE_MS, isOnRelay));
+    assertThat(cells & ~cellsByLeaseId.get(ticket.leaseId()))
+        .as("cells that are not logged")
+        .isZero();
+    leasesById.put(
+        ticket.leaseId(), new Lease(viewerId, sourceId, cells, nowMs + Timing.LEASE_MS, isOnRelay));
 
-    SlotTime leased = sumLeases(lease -> sourcesById.get(lease.sourceId).endpoint.equals(source.endpoint));
+    SlotTime leased =
+        sumLeases(lease -> sourcesById.get(lease.sourceId).endpoint.equals(source.endpoint));
     sharedEndpointCount += leased.equals(sumLeases(lease -> lease.sourceId == sourceId)) ? 0 : 1;
     assertThat(leased.findCellsAbove(source.budget) & addedCells)
-        .as("leases %s on the endpoint of source %d, whose budget is %s", leased, sourceId, source.budget)
+        .as(
+            "leases %s on the endpoint of source %d, whose budget is %s",
+            leased, sourceId, source.budget)
         .isZero();
     if (isOnRelay) {
       SlotTime relayed = sumLeases(lease -> lease.isOnRelay && lease.sourceId == sourceId);
@@ -141,7 +151,9 @@ final class LeaseModel {
     Source source = sourcesById.get(assignment.sourceId());
     Source relay = sourcesById.get(assignment.relay().relayId());
     if (source.steadyOfferCount >= 2 && relay.steadyOfferCount >= 2) {
-      int shift = Math.floorMod(Math.ceilDiv(relay.clockOffsetMs - source.clockOffsetMs, 125), CELLS_PER_FRAME);
+      int shift =
+          Math.floorMod(
+              Math.ceilDiv(relay.clockOffsetMs - source.clockOffsetMs, 125), CELLS_PER_FRAME);
       long expectedCells = Long.rotateLeft(assignment.ticket().window().getCells(), shift);
       assertThat(Long.bitCount(expectedCells & ~assignment.relay().ticket().window().getCells()))
           .as("cells of %s that its relay lacks", assignment)

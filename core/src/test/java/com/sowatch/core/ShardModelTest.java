@@ -29,9 +29,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Drives a shard with relays, shared endpoints, dormant peers, lost and delayed messages and changes
- * of leader. It must never throw, and its lists must satisfy the {@link LeaseModel}. Set {@code
- * sowatch.seedCount} for a longer run.
+ * Drives a shard with relays, shared endpoints, dormant peers, lost and delayed messages and
+ * changes of leader. It must never throw, and its lists must satisfy the {@link LeaseModel}. Set
+ * {@code sowatch.seedCount} for a longer run.
  */
 class ShardModelTest {
   private static final int STEP_COUNT = 8_000;
@@ -92,7 +92,8 @@ class ShardModelTest {
   }
 
   private static Reachability getUsualClass(ScriptedClient peer) {
-    return List.of(Reachability.OPEN, Reachability.INDEPENDENT_MAPPING, Reachability.DEPENDENT_MAPPING)
+    return List.of(
+            Reachability.OPEN, Reachability.INDEPENDENT_MAPPING, Reachability.DEPENDENT_MAPPING)
         .get((int) (peer.peerId % 3));
   }
 
@@ -126,12 +127,17 @@ class ShardModelTest {
       case 1 -> peer.port = pick(8_000, 8_000, 8_001);
       case 2 -> peer.slotCount = pick(0, 1, 1, 2, 3, 8, Limits.MAX_SLOT_COUNT - 1);
       case 3 -> peer.recalledSlotCount = pick(0, 0, 1);
-      case 4 -> peer.extraCells = pick(0L, 0L, -1L, random.nextLong(), Long.rotateLeft(0xffffffL, random.nextInt(64)));
+      case 4 ->
+          peer.extraCells =
+              pick(0L, 0L, -1L, random.nextLong(), Long.rotateLeft(0xffffffL, random.nextInt(64)));
       case 5 -> peer.relaySlotCount = pick(0, 1, 1, 2, 3, 255);
       case 6 -> peer.clockOffsetMs += pick(-5_000, -1_000, 2_000, 1_000_000);
       case 7 -> peer.cadence = isDrawn(4) ? null : drawCadence();
-      case 8 -> peer.slotKilobitsPerSecond = pick(0, 1, 4_000, 10_000, 10_000, 100_000, Integer.MAX_VALUE);
-      case 9 -> peer.setReachability(isDrawn(3) ? pick(Reachability.values()) : getUsualClass(peer));
+      case 8 ->
+          peer.slotKilobitsPerSecond =
+              pick(0, 1, 4_000, 10_000, 10_000, 100_000, Integer.MAX_VALUE);
+      case 9 ->
+          peer.setReachability(isDrawn(3) ? pick(Reachability.values()) : getUsualClass(peer));
       case 10 -> peer.wakeShardId = isDrawn(3) ? 1 : null;
       case 11 -> peer.stamp = Stamp.NONE;
       default -> {
@@ -186,24 +192,42 @@ class ShardModelTest {
           isServer
               ? new Holding(0, RangeSet.of(ShardFixture.TITLE, ShardFixture.TITLE + 1))
               : new Holding(ShardFixture.TITLE, RangeSet.of(0, endPiece));
-      boolean holdsPieces = isServer || getUsualClass(client) != Reachability.DEPENDENT_MAPPING || isDrawn(4);
-      client.update = new HoldingsUpdate(sequence, sequence + 1, true, holdsPieces ? List.of(holding) : List.of());
+      boolean holdsPieces =
+          isServer || getUsualClass(client) != Reachability.DEPENDENT_MAPPING || isDrawn(4);
+      client.update =
+          new HoldingsUpdate(
+              sequence, sequence + 1, true, holdsPieces ? List.of(holding) : List.of());
     }
-    boolean hasDemand = !isServer && client.wakeShardId == null && (client.peerId % 3 == 2 || client.peerId % 4 == 0);
+    boolean hasDemand =
+        !isServer
+            && client.wakeShardId == null
+            && (client.peerId % 3 == 2 || client.peerId % 4 == 0);
     client.isUrgent = isDrawn(30);
     client.isRendezvousRequested = isDrawn(20);
     Demand demand =
-        hasDemand ? client.buildDemand(pick(5, 5, 5, 28), pick(0, 1, 1, 4), pick(1, 1, 1, 1, 2, 7, 8)) : null;
+        hasDemand
+            ? client.buildDemand(pick(5, 5, 5, 28), pick(0, 1, 1, 4), pick(1, 1, 1, 1, 2, 7, 8))
+            : null;
     int kibibytes = pick(0, 2_000);
     client.leases =
-        client.leases.stream().filter(_ -> !isDrawn(30)).map(lease -> new HeldLease(lease.leaseId(), kibibytes)).toList();
+        client.leases.stream()
+            .filter(_ -> !isDrawn(30))
+            .map(lease -> new HeldLease(lease.leaseId(), kibibytes))
+            .toList();
     client.failures =
         hasDemand && isDrawn(40)
-            ? List.of(new SourceFailure(pick(clients).peerId, pick(FailureKind.SUSPECTED, FailureKind.NO_PATH, FailureKind.SLOW)))
+            ? List.of(
+                new SourceFailure(
+                    pick(clients).peerId,
+                    pick(FailureKind.SUSPECTED, FailureKind.NO_PATH, FailureKind.SLOW)))
             : List.of();
     int delayMs = isDrawn(40) ? 1_800 : 0;
     client.clockOffsetMs -= delayMs;
-    Purpose purpose = hasDemand ? pick(Purpose.HEARTBEAT, Purpose.HEARTBEAT, Purpose.REFRESH, Purpose.JOIN, Purpose.REPAIR) : Purpose.HEARTBEAT;
+    Purpose purpose =
+        hasDemand
+            ? pick(
+                Purpose.HEARTBEAT, Purpose.HEARTBEAT, Purpose.REFRESH, Purpose.JOIN, Purpose.REPAIR)
+            : Purpose.HEARTBEAT;
     Exchange exchange = client.buildExchange(purpose, demand);
     client.clockOffsetMs += delayMs;
     return exchange;

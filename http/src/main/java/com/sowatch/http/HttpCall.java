@@ -241,9 +241,9 @@ public final class HttpCall {
         new ResponseBody(connection, head, hasBody ? bodyLength : UNKNOWN_LENGTH, isKeepAlive);
   }
 
-  /** Returns the heap that the buffered responses of all listeners may take. */
-  public static long getMaxResponseHeapBytes() {
-    return (long) ResponseBuffer.MAX_BLOCK_COUNT * HttpConnection.BLOCK_BYTES;
+  /** Returns the part of a heap that the buffered responses of all listeners may take. */
+  public static long computeMaxResponseBytes(long heapBytes) {
+    return (long) ResponseBuffer.computeMaxBlockCount(heapBytes) * HttpConnection.BLOCK_BYTES;
   }
 
   public void sendJson(Object body) throws IOException {

@@ -15,8 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * listeners of the process. A write past the limit fails, so a refused body is not encoded whole.
  */
 final class ResponseBuffer extends OutputStream {
-  static final int MAX_BLOCK_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16 / BLOCK_BYTES, 1, 4_096);
+  static final int MAX_BLOCK_COUNT = computeMaxBlockCount(Runtime.getRuntime().maxMemory());
 
   private static final AtomicInteger USED_BLOCK_COUNT = new AtomicInteger();
 
@@ -29,6 +28,10 @@ final class ResponseBuffer extends OutputStream {
   /** {@code maxUsedBlockCount} includes the blocks of other buffers. */
   ResponseBuffer(int maxUsedBlockCount) {
     this.maxUsedBlockCount = maxUsedBlockCount;
+  }
+
+  static int computeMaxBlockCount(long heapBytes) {
+    return Math.clamp(heapBytes / 16 / BLOCK_BYTES, 1, 4_096);
   }
 
   @Override

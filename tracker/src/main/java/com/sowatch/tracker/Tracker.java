@@ -37,6 +37,7 @@ import com.sowatch.tracker.control.ControlSettings;
 import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.RepeatingTask;
 import com.sowatch.tracker.control.SplitRealigner;
+import com.sowatch.tracker.heap.HeapBudget;
 import com.sowatch.tracker.linux.CpuConfinement;
 import com.sowatch.tracker.linux.DeviceLossSampler;
 import com.sowatch.tracker.map.ControlMapCluster;
@@ -151,6 +152,7 @@ public final class Tracker implements AutoCloseable {
     AdminSettings adminSettings = config.admin().createClientSettings();
     AdminClient adminClient = addPart(new AdminClient(adminSettings, keys::issueOwnCredential));
     MapService maps = openMaps(plane, dataPlane, adminClient);
+    startHeapDivision(plane, dataPlane, maps);
     var certificateCheck =
         new CertificateCheck(
             adminClient, adminSettings.urls().getFirst(), plane::reportCertificateProblem);
@@ -287,6 +289,16 @@ public final class Tracker implements AutoCloseable {
     titleRoutes.addRoutes(http);
     RepeatingTask.Step deleteTitles = titleRoutes.getReplacedTitles()::updateCatalogue;
     addPart(new RepeatingTask("title-deletion", Duration.ofSeconds(1), deleteTitles)).start();
+  }
+
+  private void startHeapDivision(ControlPlane plane, DataPlane dataPlane, MapService maps) {
+    Runnable divideHeap =
+        () ->
+            dataPlane.setShardHeap(
+                HeapBudget.PROCESS.computeShardBytes(
+                    maps.computeHeapShare(), plane.getStore().estimateHeapBytes()));
+    divideHeap.run(); // Before any shard starts.
+    addPart(new RepeatingTask("heap-division", Duration.ofSeconds(1), divideHeap::run)).start();
   }
 
   private MapService openMaps(ControlPlane plane, DataPlane dataPlane, AdminClient client)

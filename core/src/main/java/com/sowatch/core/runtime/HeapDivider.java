@@ -25,8 +25,11 @@ public final class HeapDivider {
   private List<Integer> localShardIds = List.of();
   private int shardCount = 1;
 
-  public synchronized void setHeap(long newHeapBytes, Collection<Integer> newLocalShardIds) {
+  public synchronized void setHeapBytes(long newHeapBytes) {
     heapBytes = newHeapBytes;
+  }
+
+  public synchronized void setLocalShards(Collection<Integer> newLocalShardIds) {
     localShardIds = List.copyOf(newLocalShardIds);
   }
 

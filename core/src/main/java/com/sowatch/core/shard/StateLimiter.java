@@ -13,8 +13,10 @@ record StateLimiter(
     SwarmRegistry swarms,
     LeaseLedger ledger,
     CacheService caches) {
-  /** Lets each kind of state grow into the bytes that are free, and returns those in use. For
-   * an exchange with a demand, those omit what it may borrow from dormant peers. */
+  /**
+   * Lets each kind of state grow into the bytes that are free, and returns those in use. For an
+   * exchange with a demand, those omit what it may borrow from dormant peers.
+   */
   long updateLimits(ShardCapacity capacity, boolean hasDemand) {
     long rangeCount = tables.holdings.getTotalRangeCount();
     long stateBytes =

@@ -18,7 +18,8 @@ class HeapDividerTest {
   @Test
   void earlierShardsGetMoreUntilTheMovedRecordsHaveExpired() {
     divider.recordRouting(new RoutingTable(createDirectory(3), Map.of(), null, 6), 0);
-    divider.setHeap(900, IntStream.range(0, 6).boxed().toList());
+    divider.setHeapBytes(900);
+    divider.setLocalShards(IntStream.range(0, 6).boxed().toList());
     assertShares(200, 100, 1_000_000);
 
     var migration = new RoutingTable.Migration(createDirectory(3), 50);
@@ -35,7 +36,8 @@ class HeapDividerTest {
   void sharesFitTheHeapAfterRepeatedGrowth() {
     divider.recordRouting(new RoutingTable(createDirectory(3), Map.of(), null, 12), 0);
     divider.recordRouting(new RoutingTable(createDirectory(12), Map.of(), null, 48), 200_000);
-    divider.setHeap(4_800, IntStream.range(0, 48).boxed().toList());
+    divider.setHeapBytes(4_800);
+    divider.setLocalShards(IntStream.range(0, 48).boxed().toList());
 
     assertThat(
             IntStream.range(0, 48)
@@ -46,7 +48,8 @@ class HeapDividerTest {
 
   @Test
   void trackerWithoutAddedShardsKeepsItsShares() {
-    divider.setHeap(600, List.of(0, 1, 2));
+    divider.setHeapBytes(600);
+    divider.setLocalShards(List.of(0, 1, 2));
 
     divider.recordRouting(new RoutingTable(createDirectory(3), Map.of(), null, 6), 0);
 

@@ -13,6 +13,7 @@ import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.protocol.io.Json;
 import com.sowatch.replication.ReplicationException;
+import com.sowatch.tracker.heap.HeapBudget;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -53,12 +54,18 @@ public final class Catalogue {
   private final ControlStore store;
   private final CatalogueIndex index;
   private final InstantSource clock;
+  private final CatalogueLimit limit;
 
   public Catalogue(ControlStore store) {
     this(store, InstantSource.system());
   }
 
   Catalogue(ControlStore store, InstantSource clock) {
+    this(store, clock, HeapBudget.PROCESS);
+  }
+
+  Catalogue(ControlStore store, InstantSource clock, HeapBudget budget) {
+    limit = new CatalogueLimit(store, budget);
     this.store = store;
     this.clock = clock;
     index = store.getCatalogueIndex();
@@ -106,6 +113,9 @@ public final class Catalogue {
         if (previous != null && current != null && current.getId() != previous.getId()) {
           successorIds.put(previous.getId(), current.getId());
         }
+      }
+      if (entries.stream().anyMatch(entry -> index.findRecord(entry.title().id()) == null)) {
+        limit.checkRoom();
       }
       SplitInheritor.inheritSplits(store, edit.getDraft(), successorIds);
       return entries;

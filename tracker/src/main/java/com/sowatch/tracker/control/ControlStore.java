@@ -138,6 +138,11 @@ public final class ControlStore implements AutoCloseable {
     return copy.getValues(prefix);
   }
 
+  /** Returns about what the table takes of this tracker's heap. */
+  public long estimateHeapBytes() {
+    return copy.estimateHeapBytes();
+  }
+
   /** Adds a listener that runs after each change of the local copy. It must not block. */
   public void addListener(Runnable listener) {
     listeners.add(listener);

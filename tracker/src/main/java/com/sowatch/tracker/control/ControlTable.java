@@ -21,12 +21,21 @@ import org.jspecify.annotations.Nullable;
 final class ControlTable {
   private static final int EPOCH_SHIFT = 32;
 
+  // A tracker has the replica's table, its own copy, and the indexes of that copy.
+  private static final int HEAP_BYTES_PER_ENTRY = 500;
+  private static final int HEAP_BYTES_PER_CHAR = 3;
+
   private final NavigableMap<String, Entry> entriesByKey = new TreeMap<>();
   private final TreeSet<Entry> entriesByRevision =
       new TreeSet<>(Comparator.comparingLong(Entry::revision).thenComparing(Entry::key));
   private long revision;
+  private long totalCharCount;
 
-  record Entry(String key, @Nullable String value, long revision) {}
+  record Entry(String key, @Nullable String value, long revision) {
+    int countChars() {
+      return key.length() + (value == null ? 0 : value.length());
+    }
+  }
 
   /**
    * The entries of a range of revisions.
@@ -49,6 +58,11 @@ final class ControlTable {
 
   synchronized long getRevision() {
     return revision;
+  }
+
+  /** Returns about what this content takes of a tracker's heap in all. */
+  synchronized long estimateHeapBytes() {
+    return (long) entriesByKey.size() * HEAP_BYTES_PER_ENTRY + totalCharCount * HEAP_BYTES_PER_CHAR;
   }
 
   /** Exceeds {@link #getRevision} while a more recent copy is being adopted. */
@@ -101,7 +115,7 @@ final class ControlTable {
         return new Page(entries, entries.getLast().revision, revision);
       }
       entries.add(entry);
-      charCount += entry.key.length() + (entry.value == null ? 0 : entry.value.length());
+      charCount += entry.countChars();
     }
     return new Page(entries, revision, revision);
   }
@@ -119,6 +133,7 @@ final class ControlTable {
     if (isWhole) {
       entriesByKey.clear();
       entriesByRevision.clear();
+      totalCharCount = 0;
     }
     page.entries.forEach(this::putEntry);
     revision = page.endRevision;
@@ -128,7 +143,9 @@ final class ControlTable {
     Entry previous = entriesByKey.put(entry.key, entry);
     if (previous != null) {
       entriesByRevision.remove(previous);
+      totalCharCount -= previous.countChars();
     }
+    totalCharCount += entry.countChars();
     entriesByRevision.add(entry);
   }
 }

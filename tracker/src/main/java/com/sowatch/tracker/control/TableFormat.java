@@ -24,7 +24,7 @@ final class TableFormat {
         table.entries().stream().anyMatch(entry -> entry.key().equals(FeatureVersion.KEY));
     var bytes = new ByteArrayOutputStream();
     try (var output = new GZIPOutputStream(bytes)) {
-      output.write(Json.toBytes(new Document(isUpgraded ? UPGRADED_FORMAT : FORMAT, table)));
+      Json.MAPPER.writeValue(output, new Document(isUpgraded ? UPGRADED_FORMAT : FORMAT, table));
     }
     return bytes.toByteArray();
   }

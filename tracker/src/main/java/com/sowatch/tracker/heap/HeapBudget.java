@@ -23,7 +23,8 @@ public record HeapBudget(long heapBytes) {
 
   /** A table above its limit, as after an upgrade, still leaves the shards some heap. */
   public long computeShardBytes(long mapBytes, long tableBytes) {
-    long fixedBytes = Math.min(IDLE_BYTES, heapBytes / 4) + HttpCall.computeMaxResponseBytes(heapBytes);
+    long fixedBytes =
+        Math.min(IDLE_BYTES, heapBytes / 4) + HttpCall.computeMaxResponseBytes(heapBytes);
     return Math.max(heapBytes / 16, heapBytes - fixedBytes - mapBytes - tableBytes);
   }
 }

@@ -21,7 +21,8 @@ final class MapMemory {
 
   static long estimateVersionBytes(MapSources sources) {
     // With feeds, the combined maps are another copy of the operator's.
-    long byteCount = sources.getFeeds().isEmpty() ? 0 : estimateBytes(sources.getSource(MapSources.OPERATOR));
+    long byteCount =
+        sources.getFeeds().isEmpty() ? 0 : estimateBytes(sources.getSource(MapSources.OPERATOR));
     for (SourceMaps source : sources.sourcesByName().values()) {
       byteCount += estimateBytes(source);
     }
@@ -39,12 +40,14 @@ final class MapMemory {
   /** Throws 413 if {@code next} does not fit. A map that is already too large may still change. */
   static void checkSize(MapSources active, MapSources next, HeapBudget budget) throws HttpError {
     long neededBytes = RESIDENT_VERSION_COUNT * estimateVersionBytes(next);
-    if (neededBytes > budget.getMaxMapBytes() && estimateVersionBytes(next) > estimateVersionBytes(active)) {
+    if (neededBytes > budget.getMaxMapBytes()
+        && estimateVersionBytes(next) > estimateVersionBytes(active)) {
       throw new HttpError(
           413,
           ("the map needs %d MiB, and this tracker's heap of %d MiB allows maps %d MiB; use fewer"
                   + " PIDs or prefixes, or raise -Xmx on every tracker")
-              .formatted(neededBytes >> 20, budget.heapBytes() >> 20, budget.getMaxMapBytes() >> 20));
+              .formatted(
+                  neededBytes >> 20, budget.heapBytes() >> 20, budget.getMaxMapBytes() >> 20));
     }
   }
 

@@ -3,6 +3,7 @@ package com.sowatch.tracker.map;
 import com.sowatch.alto.MapSources;
 import com.sowatch.http.HttpError;
 import com.sowatch.replication.storage.DurableFiles;
+import com.sowatch.tracker.heap.HeapBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -250,6 +251,7 @@ final class MapPublisher {
       MapContent content,
       CommitHook hook)
       throws IOException, InterruptedException {
+    MapMemory.checkSize(replica.getActive().sources(), content.sources(), HeapBudget.PROCESS);
     List<URI> peers = cluster.getPeerUrls();
     try {
       stageOnMajority(info, base, content, peers);

@@ -10,6 +10,7 @@ import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.tracker.control.FirstTable;
 import com.sowatch.tracker.control.LostVersions;
 import com.sowatch.tracker.control.RepeatingTask;
+import com.sowatch.tracker.heap.HeapBudget;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -93,6 +94,11 @@ public final class MapService implements AutoCloseable {
     repeatOnChange("renumbering", 1_000, this::renumberAfterRecovery);
     repeatOnChange("cost-rules", 1_000, publisher::republishAmbiguousCosts);
     repeatTask("compaction", 2_000, () -> store.compactHistory(replica.getActive()));
+  }
+
+  /** Returns the heap that the versions of the active map may take. */
+  public long computeHeapShare() {
+    return MapMemory.computeShareBytes(replica.getActive().sources(), HeapBudget.PROCESS);
   }
 
   public Topology getTopology() {

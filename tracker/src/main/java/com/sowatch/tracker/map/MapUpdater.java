@@ -12,6 +12,7 @@ import com.sowatch.alto.SourceMaps;
 import com.sowatch.alto.json.MapDraft;
 import com.sowatch.http.HttpError;
 import com.sowatch.tracker.control.WriteGuard;
+import com.sowatch.tracker.heap.HeapBudget;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;
@@ -73,8 +74,9 @@ final class MapUpdater {
       MapVersion base = publisher.readLatestVersion();
       checkExpectedVersion(expectedVersion, base);
       MapPair oldMaps = base.sources().getSource(sourceName).maps();
-      MapPair maps =
-          preparePush(base, sourceName, editor).applyChange(base).getSource(sourceName).maps();
+      MapSources sources = preparePush(base, sourceName, editor).applyChange(base);
+      MapMemory.checkSize(base.sources(), sources, HeapBudget.PROCESS);
+      MapPair maps = sources.getSource(sourceName).maps();
       return new PushPreview(
           base.getVersion(),
           sourceName.equals(MapSources.OPERATOR)

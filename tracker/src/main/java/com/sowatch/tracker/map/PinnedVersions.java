@@ -3,6 +3,7 @@ package com.sowatch.tracker.map;
 import com.google.common.collect.Maps;
 import com.sowatch.alto.MapSources;
 import com.sowatch.http.HttpError;
+import com.sowatch.tracker.heap.HeapBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,24 +12,17 @@ import java.util.function.Supplier;
 
 /** A response keeps its versions in memory, so slow clients must not hold too many. Thread-safe. */
 final class PinnedVersions {
-  private static final int MAX_PINNED_VERSION_COUNT = 4;
-
   /** An update stream compares two versions. */
   private static final int MIN_PINNED_VERSION_COUNT = 2;
-
-  /** The active version, a change's result, and the candidate that is decoded from it. */
-  private static final int RESIDENT_VERSION_COUNT = 3;
-
-  private static final double COST_HEAP_SHARE = 0.75;
 
   private final Map<Thread, List<Long>> versionsByThread = new HashMap<>();
   private final Map<Thread, Integer> matrixCountsByThread = new HashMap<>();
   private final Supplier<MapSources> activeSources;
-  private final long heapBytes;
+  private final HeapBudget budget;
 
   PinnedVersions(Supplier<MapSources> activeSources, long heapBytes) {
     this.activeSources = activeSources;
-    this.heapBytes = heapBytes;
+    budget = new HeapBudget(heapBytes);
   }
 
   /** Reserves memory for cost matrices that this thread decodes, until it unpins its versions. */
@@ -47,11 +41,11 @@ final class PinnedVersions {
   }
 
   private long countSpareMatrices() {
-    long pidCount =
-        activeSources.get().getSource(MapSources.OPERATOR).maps().network().getPidCount();
-    long matrixBytes = Math.max(1, pidCount * pidCount * Float.BYTES);
-    return (long) (heapBytes * COST_HEAP_SHARE) / matrixBytes
-        - (long) RESIDENT_VERSION_COUNT * countMatricesPerVersion()
+    MapSources sources = activeSources.get();
+    long matrixBytes =
+        Math.max(1, MapMemory.estimateVersionBytes(sources) / countMatricesPerVersion());
+    return MapMemory.computeShareBytes(sources, budget) / matrixBytes
+        - (long) MapMemory.RESIDENT_VERSION_COUNT * countMatricesPerVersion()
         - matrixCountsByThread.values().stream().mapToInt(Integer::intValue).sum();
   }
 
@@ -65,7 +59,7 @@ final class PinnedVersions {
         Math.clamp(
             countSpareMatrices() / countMatricesPerVersion(),
             MIN_PINNED_VERSION_COUNT,
-            MAX_PINNED_VERSION_COUNT);
+            MapMemory.MAX_PINNED_VERSION_COUNT);
     while (true) {
       List<Long> pinned =
           versionsByThread.values().stream().flatMap(List::stream).distinct().sorted().toList();

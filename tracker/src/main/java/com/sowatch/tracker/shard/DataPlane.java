@@ -45,9 +45,6 @@ import org.slf4j.LoggerFactory;
 public final class DataPlane implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataPlane.class);
 
-  /** What a tracker needs without any member. */
-  private static final long IDLE_HEAP_BYTES = 64 << 20;
-
   /** A starting tracker waits this long for the control group, and then serves without it. */
   private static final int CONFIRMATION_TIMEOUT_MS = 3_000;
 
@@ -124,7 +121,7 @@ public final class DataPlane implements AutoCloseable {
     Replica replica = host.startGroup(getGroupId(shardId), initialMemberIds, shard);
     shard.setReplica(replica);
     node.replicas.put(shardId, shard);
-    divideHeap();
+    updateLocalShards();
     startNodeRequests(host.getMessenger());
     return replica;
   }
@@ -132,7 +129,7 @@ public final class DataPlane implements AutoCloseable {
   /** Stops a replica and deletes its data. Remove this node from the members first. */
   public void removeShard(ReplicationHost host, int shardId) throws IOException {
     node.replicas.remove(shardId);
-    divideHeap();
+    updateLocalShards();
     host.removeGroup(getGroupId(shardId));
     getThread(shardId).stopLeadership(shardId);
   }
@@ -149,6 +146,11 @@ public final class DataPlane implements AutoCloseable {
   /** Sets the advertised endpoints of every node, this one included, for leader hints. */
   public void setNodeEndpoints(Map<Integer, List<Endpoint>> endpointsByNodeId) {
     node.endpointsByNodeId = Map.copyOf(endpointsByNodeId);
+  }
+
+  /** Sets the part of the heap that this node's replicas share. */
+  public void setShardHeap(long heapBytes) {
+    node.context.heap.setHeapBytes(heapBytes);
   }
 
   /** Shards switch within 100 ms, and only to a higher version. */
@@ -315,10 +317,8 @@ public final class DataPlane implements AutoCloseable {
     var _ = executor.scheduleWithFixedDelay(guardedTask, 0, intervalMs, TimeUnit.MILLISECONDS);
   }
 
-  private synchronized void divideHeap() {
-    long heapBytes = Runtime.getRuntime().maxMemory();
-    long sharedBytes = heapBytes - Math.min(IDLE_HEAP_BYTES, heapBytes / 2);
-    node.context.heap.setHeap(sharedBytes, node.replicas.keySet());
+  private synchronized void updateLocalShards() {
+    node.context.heap.setLocalShards(node.replicas.keySet());
   }
 
   private ServingThread getThread(int shardId) {

@@ -33,6 +33,7 @@ class MapMemoryTest {
       builder.addPid("isp:metro:group" + group, "10." + group + ".0.0/16");
     }
     return MapSources.EMPTY.withSource(
-        MapSources.OPERATOR, new SourceMaps(builder.setCosts((_, _) -> 1).build(1).getMaps(), "{}", "{}"));
+        MapSources.OPERATOR,
+        new SourceMaps(builder.setCosts((_, _) -> 1).build(1).getMaps(), "{}", "{}"));
   }
 }

@@ -11,8 +11,9 @@ import org.junit.jupiter.api.Test;
 class PinnedVersionsTest {
   @Test
   void readersOfEarlierVersionsShareTheHeap() throws Exception {
-    // The empty map counts as one byte, so four matrices fit beside the resident ones.
-    var pins = new PinnedVersions(() -> MapSources.EMPTY, 10);
+    // The empty map counts as one byte, and gets 1/32 of the heap, so four matrices fit beside the
+    // resident ones.
+    var pins = new PinnedVersions(() -> MapSources.EMPTY, 7 * 32);
     try (var executor = Executors.newSingleThreadExecutor()) {
       pins.reserveMatrices(2);
       assertThatThrownBy(() ->

@@ -1,0 +1,39 @@
+package com.sowatch.tracker.control;
+
+import static com.sowatch.tracker.control.MockControlGroup.createRegistration;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.tracker.heap.HeapBudget;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogueLimitTest {
+  @Test
+  void fullCatalogueRefusesOnlyNewTitles(@TempDir Path directory) throws Exception {
+    try (var group = new MockControlGroup(directory)) {
+      MockControlGroup.Node node = group.addNode();
+      var first = List.of(createRegistration("first", 1));
+      node.catalogue.registerTitles(node.createGuard(), first, null);
+      var budget = new HeapBudget(3 * node.store.estimateHeapBytes());
+      var catalogue = new Catalogue(node.store, InstantSource.system(), budget);
+
+      for (var registration :
+          List.of(createRegistration("second", 1), createRegistration("first", 2))) {
+        assertThatThrownBy(() ->
+                catalogue.registerTitles(node.createGuard(), List.of(registration), Duration.ZERO))
+            .hasMessageContaining("the catalogue is full");
+      }
+
+      assertThat(catalogue.listRecords()).hasSize(1);
+      assertThat(catalogue.registerTitles(node.createGuard(), first, null)).hasSize(1);
+      assertThat(catalogue.changeState(node.createGuard(), "first", TitleRecord.State.WITHDRAWN))
+          .isTrue();
+    }
+  }
+}
