@@ -116,6 +116,11 @@ class ShardModelTest {
     } else if (isDrawn(500)) {
       fixture.topology = ShardFixture.createTopology(fixture.topology.getVersion() + 1);
       fixture.shard.setTopology(fixture.topology);
+    } else if (isDrawn(300)) {
+      fixture.shard.setPolicy(
+          ShardPolicy.DEFAULT
+              .withTraversal(isDrawn(8) ? pick(Traversal.values()) : Traversal.ON)
+              .withPeers(new PeerPolicy(!isDrawn(10), pick(100, 100, 100, 70))));
     }
     fixture.shard.takeWakeRequests().forEach(fixture.shard::forwardWake);
     fixture.commitBatch();
