@@ -101,6 +101,10 @@ final class LeaseModel {
 
   private void recordSource(Sender sender, Exchange exchange, boolean isEchoFresh, long nowMs) {
     Source source = sourcesById.computeIfAbsent(sender.getPeerId(), _ -> new Source());
+    // The shard may have removed the source, and so its clock.
+    if (nowMs - source.messageMs > Timing.STAMP_VALIDITY_MS) {
+      source.steadyOfferCount = 0;
+    }
     source.messageMs = nowMs;
     int relaySlotCount =
         exchange.connectivity() == null ? 0 : exchange.connectivity().relaySlotCount();
