@@ -1,0 +1,11 @@
+# returned-revocation: a returning server revokes a user again after an acknowledged undo
+
+Status: open
+
+Found by a model [testing the operator's tools](../testing-operations-0.5.md). A user was revoked after the last backup, and the trackers were lost while a server that had stored the revocation was down. After the restore, the operator repeated the revocation, and later ran `subject revoke --undo`. When the server returned, the user was revoked again.
+
+The undo was acknowledged by the restored cluster and never lost, so an earlier write took effect after a later one to the same subject. `status` warns that a revocation is in force again.
+
+**Cause.** `Revocations.undoRevocation` leaves tombstones only for the ids that the table has. The lost revocation has another id, so `restoreRevocations` finds no tombstone for it. It does not check whether the subject has been written since the restore.
+
+**Test.** `restore/returning_server_reverts_undo`.
