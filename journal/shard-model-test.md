@@ -9,4 +9,4 @@ The first model took each ticket's window for the leased one, and reported three
 
 Catching the exception and refusing the exchange instead was rejected: the shard changes its state as it decides, so it could go on from a half-applied exchange, and give a wrong list in place of an election.
 
-CI runs 12 seeds of 8,000 exchanges. LONGRUN
+CI runs 12 seeds of 8,000 exchanges.

@@ -74,13 +74,14 @@ A departed source's record is removed after 330 s under a stable leader, and wit
 up to three times the departed sources of a stable shard. A new leader counts up to 32 s again for the leases that it inherits, so however often it changes, a dead viewer's slot is freed within about 100 s of time with a leader.
 
 A peer may register 2,048 titles and 8,192 ranges with a shard. Peers with over 256 ranges have a rate each and one together, beyond which they get `OVERLOADED`, the most frequent and the largest first.
-A shard's share of the heap is the heap, less 64 MiB, over the tracker's replicas. During `shard grow`, and for about 400 s after it, the earlier shards get more, since they still hold the records of the titles that have moved. Double the shards before they are 60% full.
+A shard's share of the heap is [what the other parts leave](heap-budget.md), over the tracker's replicas. During `shard grow`, and for about 400 s after it, the earlier shards get more, since they still hold the records of the titles that have moved. Double the shards before they are 60% full.
 A leader counts 1,150 bytes for a member, 240 for a lease, 160 for a range, 512 for an indexed title, 8 for each of a peer's former viewers beyond 64, and its counts of copies:
 
 | State, of the share | Effect |
 |---|---|
 | 47.5%; 50% | New members without a demand, such as dormant peers, get `OVERLOADED`; exchanges without a demand add no range |
-| 66.5%; 70% | New viewers get `OVERLOADED`; further ranges stay unacknowledged, and only servers are leased |
+| 55% | Dormant peers are [evicted](bugs/dormant-blocks-joins.md) |
+| 66.5%; 70%, not counting up to 20% of dormant peers | New viewers get `OVERLOADED`; further ranges stay unacknowledged, and only servers are leased |
 
 A peer with an unacknowledged range is not listed. Servers are always admitted.
 

@@ -16,7 +16,7 @@ A tracker leads only some of its shards, and the estimates are high. One that le
 **Fix.** The former shares are now weights, and a tracker divides its heap by the weights of its own replicas. The shares therefore always add up to the heap.
 
 I had rejected that, since it lowers the earlier shards' limits, which was the cause of trace-2. But a moved title really is stored twice for 400 s. After a doubling, an earlier shard gets two thirds of its former share,
-and reaches that exactly when 1.5 times the usual state fills the tracker's heap. Trace-2's shards, at 60%, are then at 90%, below the 95% at which joins are refused. That is computed; its reproduction was not run again.
+and reaches that exactly when 1.5 times the usual state fills the tracker's heap. Trace-2's shards, at 60%, are then at 90%, below the 95% at which joins are refused. That is computed; its reproduction was not run again, and it was [wrong](doubling-refuses-joins.md).
 
 **Not built.** A limit on the sum of what the replicas really hold needs a follower's estimate of the state that it would have as a leader.
 

@@ -4,8 +4,11 @@ package com.sowatch.core;
  * Bounds a leader's state over all its members, since peer ids are free. The bounds are
  * proportional to the shard's share of the heap: one for each kind of state, and one for their sum.
  * See journal/bugs/core-1.md.
+ *
+ * @param hasMovedRecords whether the shard may still hold records of titles that have moved to
+ *     added shards
  */
-public record ShardCapacity(long heapBytes) {
+public record ShardCapacity(long heapBytes, boolean hasMovedRecords) {
   /** For a shard that shares no tracker's heap, as in a simulation. */
   public static final ShardCapacity UNLIMITED = new ShardCapacity(Long.MAX_VALUE);
 
@@ -15,6 +18,10 @@ public record ShardCapacity(long heapBytes) {
   public static final int RANGE_BYTES = 160;
   public static final int INDEXED_TITLE_BYTES = 512;
   public static final int HISTORY_ENTRY_BYTES = 8;
+
+  public ShardCapacity(long heapBytes) {
+    this(heapBytes, false);
+  }
 
   /**
    * Returns the state from which an exchange adds none. The rest of the share is for snapshots and
@@ -38,11 +45,12 @@ public record ShardCapacity(long heapBytes) {
   }
 
   /**
-   * Returns how much of dormant peers' state viewers may use before it has expired. It comes from
-   * the room for garbage, and is needed when the share has shrunk.
+   * Returns how much state viewers may add in place of state that will expire: that of dormant
+   * peers, or of moved titles. It comes from the room for garbage, and is needed when the share has
+   * shrunk.
    */
-  public long getMaxBorrowedBytes() {
-    return heapBytes / 5;
+  public long computeBorrowedBytes(long dormantBytes) {
+    return hasMovedRecords ? heapBytes / 4 : Math.min(dormantBytes, heapBytes / 5);
   }
 
   public long getMaxLeaseCount() {

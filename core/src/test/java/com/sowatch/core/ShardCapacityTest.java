@@ -3,6 +3,8 @@ package com.sowatch.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.assignment.LeaseLedger;
+import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.runtime.HeapDivider;
 import com.sowatch.core.shard.ShardParts;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Holding;
@@ -17,6 +19,7 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -181,6 +184,22 @@ class ShardCapacityTest {
     peers.removeAll(evicted);
     assertThat(peers.stream().filter(each -> each.sendHeartbeat().refusal() != null).count())
         .isLessThan(evicted.size() / 5);
+  }
+
+  @Test
+  void doublingAdmitsViewersToAShardThatOtherViewersFillTo60Percent() {
+    var divider = new HeapDivider();
+    divider.setHeapBytes(3 << 20);
+    divider.setLocalShards(List.of(0, 1));
+    divider.recordRouting(new RoutingTable(ShardFixture.DIRECTORY, Map.of(), null, 2), 0);
+    long serverId = fixture.addServer(0, 1).peerId;
+    for (int i = 0; i < 0.59 * (3 << 20) / ShardCapacity.MEMBER_BYTES; i++) {
+      fixture.addViewer(0).sendHeartbeat();
+    }
+
+    fixture.shard.setCapacity(divider.computeCapacity(0, 0));
+
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(serverId);
   }
 
   /**

@@ -44,14 +44,15 @@ public final class HeapDivider {
     }
   }
 
-  synchronized ShardCapacity computeCapacity(int shardId, long nowMs) {
+  public synchronized ShardCapacity computeCapacity(int shardId, long nowMs) {
     endMsByShardCount.values().removeIf(endMs -> nowMs >= endMs);
     double weight = computeWeight(shardId);
     double totalWeight = 0;
     for (int localId : localShardIds) {
       totalWeight += computeWeight(localId);
     }
-    return new ShardCapacity((long) (heapBytes * weight / Math.max(weight, totalWeight)));
+    return new ShardCapacity(
+        (long) (heapBytes * weight / Math.max(weight, totalWeight)), weight > 1);
   }
 
   private double computeWeight(int shardId) {

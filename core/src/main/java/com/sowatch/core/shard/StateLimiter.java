@@ -15,7 +15,7 @@ record StateLimiter(
     CacheService caches) {
   /**
    * Lets each kind of state grow into the bytes that are free, and returns those in use. For an
-   * exchange with a demand, those omit what it may borrow from dormant peers.
+   * exchange with a demand, those omit what it may borrow.
    */
   long updateLimits(ShardCapacity capacity, boolean hasDemand) {
     long rangeCount = tables.holdings.getTotalRangeCount();
@@ -28,7 +28,7 @@ record StateLimiter(
             + tables.histories.getArchivedCount() * ShardCapacity.HISTORY_ENTRY_BYTES
             + caches.estimateBytes();
     if (hasDemand) {
-      stateBytes -= Math.min(caches.getDormantBytes(), capacity.getMaxBorrowedBytes());
+      stateBytes -= capacity.computeBorrowedBytes(caches.getDormantBytes());
     }
     long freeBytes = Math.max(0, capacity.getMaxStateBytes(hasDemand) - stateBytes);
     updater.setMaxRangeCount(
