@@ -1,6 +1,6 @@
 # K19: viewers without a lease banned any peer
 
-Status: fixed
+Status: open
 
 Found by a model reviewing the times to return. Four viewer ids banned any peer from a shard, and two sufficed in the 30 s after an election.
 
@@ -14,7 +14,12 @@ A first version lengthened the history itself and dropped the filter, which caus
 
 **Third fix.** Anyone could get two ids, and so two leases. With a [login](../login.md), reports count once for each subject (`ShardAnswerTest.idsOfOneSubjectCountAsOneAccuser`). Two accounts, or two ids of a public catalogue, still suffice.
 
-**What remains.** Bounded memory must forget or guess. Beyond those bounds the filter fills as before.
+**What remains.** `ShardCollusionTest` shows both cases as expected failures. Neither can be fixed with today's messages:
+
+- Two subjects with leases send the same exchanges whether the peer was corrupt or they lie, and the first must ban it. A higher threshold only changes the number of accounts. Telling them apart needs a source's signature on what it sends.
+- Beyond 8,256 viewers, bounded memory must forget true reporters ([leases-2](leases-2.md)) or match strangers. A report that carried the tracker's proof of the lease would need no memory.
+
+Both change the protocol of every client, and have not been tried.
 
 **Tests.** `ShardAnswerTest.viewersWithoutALeaseCannotBanAPeer` was an expected failure. `ShardRankingTest.peerWithThousandsOfViewersIsBannedByTwoOfTheFirstAndByNoStranger` covers the second fix.
 `ShardCapacityTest.longLeaseHistoriesStayWithinTheirShareOfTheHeapAndTheLog` checks the bounds.

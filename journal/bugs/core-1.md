@@ -1,6 +1,6 @@
 # core-1: holdings reports put every tracker in an OutOfMemoryError restart loop
 
-Status: fixed
+Status: open
 
 Found by two models, testing the trackers and the guards. 30 viewer ids without a pass each reported 2,048 titles of 2^20 pieces, in under 5,000 datagrams. All trackers exited, and again after each restart.
 
@@ -35,5 +35,7 @@ scale 0.005 had 6,300 members, 8,700 ranges and 2,300 leases. By extrapolation, 
 
 **What remains.** Ids that have passes can fill a shard, which then refuses new viewers. Peers with over 256 ranges share one rate for logging ([core-7](core-7.md)), which about 20 of them can use up, and one for indexing.
 One viewer can hold 32 leases in each shard, also on servers; a lower limit would only take more ids.
+Dormant peers are now [evicted](dormant-blocks-joins.md), but an id with a pass and a demand sends what a real viewer sends, so a full shard cannot choose whom to refuse. A quota for each subject would help only with a login, which already limits new ids, and has not been tried.
+`ShardCollusionTest.idleViewersWithPassesDoNotFillAShard` is an expected failure.
 
 **Tests.** `ShardCapacityTest` and `ExtremeExchangeTest`.
