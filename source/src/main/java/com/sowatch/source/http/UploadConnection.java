@@ -41,6 +41,7 @@ import java.util.Objects;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -184,7 +185,11 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     }
     byte[] body = Json.toBytes(server.admission().getSubjectStates());
     var unused = channel.write(createResponse(200, "application/json", body.length));
-    sendManifestChunk(ByteBuffer.wrap(body));
+    sendBytes(ByteBuffer.wrap(body), 0);
+  }
+
+  private void sendBytes(ByteBuffer bytes, int offset) {
+    sendChunk(bytes, offset, nextOffset -> sendBytes(bytes, nextOffset));
   }
 
   /** The manifest and the tree take no slot. They have the title's keys, so no ticket gets them. */
@@ -221,17 +226,38 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     if (manifest == null) {
       return () -> sendError(404, "the title is not held");
     }
-    // Hashes alone do not compress.
-    boolean isGzip = isCompressed && manifest.getLayout().indexBytes() > 0;
-    ByteBuffer body = isGzip ? manifest.compressEncoding() : manifest.getEncoding();
+    var body = new ManifestBody(titleId, manifest, isCompressed);
+    ByteBuffer bytes = body.encodeManifest(manifest);
     return () -> {
-      HttpResponse response = createResponse(200, BINARY_TYPE, body.remaining());
-      if (isGzip) {
+      HttpResponse response = createResponse(200, BINARY_TYPE, bytes.remaining());
+      if (body.isGzip) {
         response.headers().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
       }
       var unused = channel.write(response);
-      sendManifestChunk(body);
+      sendManifestChunk(body, bytes, 0);
     };
+  }
+
+  private void sendManifestChunk(ManifestBody body, @Nullable ByteBuffer bytes, int offset) {
+    if (bytes == null) {
+      closeChannel();
+    } else {
+      sendChunk(bytes, offset, nextOffset -> resumeManifest(body, nextOffset));
+    }
+  }
+
+  private void resumeManifest(ManifestBody body, int offset) {
+    ByteBuffer bytes = body.findBytes();
+    if (bytes != null) {
+      sendManifestChunk(body, bytes, offset);
+      return;
+    }
+    Runnable reader =
+        () -> {
+          ByteBuffer reloaded = channel.isActive() ? body.reloadBytes(server.store()) : null;
+          channel.eventLoop().execute(() -> sendManifestChunk(body, reloaded, offset));
+        };
+    server.diskExecutor().execute(new TitleRead(body.titleId, reader));
   }
 
   /** As {@link #loadManifest}. It reads the first chunk, so that the event loop finds it cached. */
@@ -273,12 +299,15 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     finishResponse(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
   }
 
-  /** Each chunk has its own timeout, since a large manifest can take minutes on a slow link. */
-  private void sendManifestChunk(ByteBuffer remainder) {
+  /**
+   * Each chunk has its own timeout, since a large manifest can take minutes on a slow link. It is
+   * copied, so that a pending write does not keep all of {@code bytes} in the heap.
+   */
+  private void sendChunk(ByteBuffer bytes, int offset, IntConsumer nextChunkSender) {
     setTimer(this::closeChannel, Timing.LEASE_MS);
-    int length = Math.min(remainder.remaining(), FileSender.CHUNK_BYTES);
-    ByteBuf chunk = Unpooled.wrappedBuffer(remainder.slice(remainder.position(), length));
-    if (!remainder.position(remainder.position() + length).hasRemaining()) {
+    int length = Math.min(bytes.limit() - offset, FileSender.CHUNK_BYTES);
+    ByteBuf chunk = Unpooled.copiedBuffer(bytes.slice(offset, length));
+    if (offset + length == bytes.limit()) {
       finishResponse(channel.writeAndFlush(new DefaultLastHttpContent(chunk)));
       return;
     }
@@ -287,7 +316,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
             .writeAndFlush(new DefaultHttpContent(chunk))
             .addListener(write -> {
               if (write.isSuccess()) {
-                sendManifestChunk(remainder);
+                nextChunkSender.accept(offset + length);
               } else {
                 closeChannel();
               }

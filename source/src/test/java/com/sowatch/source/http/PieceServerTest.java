@@ -2,6 +2,7 @@ package com.sowatch.source.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sowatch.protocol.Endpoint;
@@ -29,6 +30,8 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -40,12 +43,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -81,6 +86,7 @@ class PieceServerTest {
   private volatile boolean hasReadError;
   private Path file;
   private Manifest manifest;
+  private volatile Supplier<Manifest> manifestLoader = () -> manifest;
   private PieceStore store;
   private IoThreads threads;
   private PieceServer server;
@@ -98,12 +104,12 @@ class PieceServerTest {
         new PieceStore() {
           @Override
           public String findDigest(int titleId) {
-            return findManifest(titleId).getDigest();
+            return manifest.getDigest();
           }
 
           @Override
           public Manifest findManifest(int titleId) {
-            return manifest;
+            return manifestLoader.get();
           }
 
           @Override
@@ -156,6 +162,46 @@ class PieceServerTest {
     assertThat(Manifest.decode(fetchPath("manifest", createPass()).body()).getDigest())
         .isEqualTo(manifest.getDigest());
     assertThat(admission.getStatistics().byteCount()).isEqualTo(2_500_000);
+  }
+
+  @Test
+  void unreadResponseKeepsNoManifestInTheHeapAndIsCompletedLater() throws Exception {
+    int pieceCount = 400_000;
+    Supplier<Manifest> factory =
+        () -> Manifest.fromHashes(pieceCount * 4_096L, 4_096, new byte[pieceCount * 32]);
+    var copies = new CopyOnWriteArrayList<WeakReference<byte[]>>();
+    manifestLoader =
+        () -> {
+          Manifest copy = factory.get();
+          copies.add(new WeakReference<>(readEncodingArray(copy)));
+          return copy;
+        };
+    Socket socket = openSocket();
+    String request = "GET /v1/titles/7/manifest HTTP/1.1\r\nConnection: close\r\nAuthorization: ";
+    socket.getOutputStream().write((request + createPass() + "\r\n\r\n").getBytes(UTF_8));
+    assertThat(socket.getInputStream().read()).isEqualTo('H');
+
+    await()
+        .atMost(Duration.ofSeconds(20))
+        .until(() -> {
+          System.gc();
+          return copies.stream().allMatch(copy -> copy.get() == null);
+        });
+
+    byte[] response = socket.getInputStream().readAllBytes();
+    ByteBuffer expected = factory.get().getEncoding();
+    assertThat(ByteBuffer.wrap(response).position(response.length - expected.remaining()))
+        .isEqualTo(expected);
+  }
+
+  private static byte[] readEncodingArray(Manifest copy) {
+    try {
+      Field field = Manifest.class.getDeclaredField("encoding");
+      field.setAccessible(true);
+      return (byte[]) field.get(copy);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Manifest has no field encoding", e);
+    }
   }
 
   @Test
