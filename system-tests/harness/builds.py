@@ -1,4 +1,4 @@
-"""The build under test, and the release from which it upgrades."""
+"""The build under test, and the releases from which it upgrades."""
 
 import os
 import subprocess
@@ -8,6 +8,7 @@ from pathlib import Path
 SUITE_DIRECTORY = Path(__file__).resolve().parents[1]
 PROJECT_DIRECTORY = SUITE_DIRECTORY.parent
 PREVIOUS_RELEASE_COMMIT = "dc6fd203"
+LATEST_RELEASE_COMMIT = "92c502a9"
 PLAYER_MODULES = PROJECT_DIRECTORY / "tools/players/node_modules"
 WEB_BUNDLE_PATH = "web/dist/sowatch.min.js"
 BUILD_VARIABLE = "SYSTEM_TEST_BUILD"
@@ -34,18 +35,20 @@ class Build:
 
 BUILD = Build(Path(os.environ.get(BUILD_VARIABLE, PROJECT_DIRECTORY)))
 PREVIOUS_RELEASE = Build(PROJECT_DIRECTORY / "target/releases" / PREVIOUS_RELEASE_COMMIT)
+LATEST_RELEASE = Build(PROJECT_DIRECTORY / "target/releases" / LATEST_RELEASE_COMMIT)
 
 
-def compile_previous_release() -> None:
-    if not PREVIOUS_RELEASE.directory.exists():
-        staging_directory = PREVIOUS_RELEASE.directory.with_suffix(".staging")
+def compile_release(release: Build) -> None:
+    """The release's directory is named after its commit."""
+    if not release.directory.exists():
+        staging_directory = release.directory.with_suffix(".staging")
         staging_directory.mkdir(parents=True, exist_ok=True)
         archive = subprocess.check_output(
-            ["git", "-C", PROJECT_DIRECTORY, "archive", PREVIOUS_RELEASE_COMMIT]
+            ["git", "-C", PROJECT_DIRECTORY, "archive", release.directory.name]
         )
         subprocess.run(["tar", "-x", "-C", staging_directory], input=archive, check=True)
-        staging_directory.rename(PREVIOUS_RELEASE.directory)
-    PREVIOUS_RELEASE.compile_program()
+        staging_directory.rename(release.directory)
+    release.compile_program()
 
 
 def install_players() -> None:

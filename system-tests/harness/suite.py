@@ -235,7 +235,9 @@ def main() -> int:
     # The tests' namespaces have no network, so downloads happen here.
     sources = "".join(test.script.read_text() for test in tests)
     if "PREVIOUS_RELEASE" in sources:
-        builds.compile_previous_release()
+        builds.compile_release(builds.PREVIOUS_RELEASE)
+    if "LATEST_RELEASE" in sources:
+        builds.compile_release(builds.LATEST_RELEASE)
     if "PLAYER_MODULES" in sources:
         builds.install_players()
     if "WEB_BUNDLE_PATH" in sources:
