@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sowatch.core.assignment.HeartbeatScheduler;
 import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Hint;
@@ -94,6 +95,51 @@ class ShardHintTest {
 
     assertThat(getIntervalMs(addViewer(0).requestList(Purpose.JOIN, 5)))
         .isLessThanOrEqualTo(MAX_POLLING_MS);
+  }
+
+  @Test
+  void serverForAnUrgentPieceIsLeftAtTheNextPoll() {
+    fixture.addServer(0, 1);
+    long peerId = fixture.addPeer(0, 1, 0, 50).peerId;
+    ScriptedClient viewer = fixture.addPeer(0, 1, 0, 5);
+    viewer.acceptHints();
+    viewer.isUrgent = true;
+
+    checkProvisionalServer(viewer.requestList(Purpose.JOIN, 5));
+
+    viewer.isUrgent = false;
+    assertThat(viewer.requestList(Purpose.HEARTBEAT, 6).list().assignments())
+        .map(Assignment::sourceId)
+        .containsExactly(peerId);
+  }
+
+  @Test
+  void viewerThatGetsAServerBeforeTheSourcesReachANewLeaderPolls() {
+    ScriptedClient server = fixture.addServer(0, 1);
+    fixture.addPeer(0, 1, 0, 50);
+    fixture.advanceTime(100);
+    fixture.electLeader();
+    fixture.sources.retainAll(List.of(server));
+    fixture.advanceTime(4_000);
+    ScriptedClient viewer = fixture.addPeer(0, 1, 0, 5);
+    viewer.acceptHints();
+
+    checkProvisionalServer(viewer.requestList(Purpose.JOIN, 5));
+
+    fixture.advanceTime(MAX_POLLING_MS);
+    assertThat(getIntervalMs(viewer.requestList(Purpose.HEARTBEAT, 6)))
+        .isLessThanOrEqualTo(MAX_POLLING_MS);
+    fixture.advanceTime(6_000);
+    assertThat(getIntervalMs(viewer.requestList(Purpose.HEARTBEAT, 8)))
+        .isGreaterThan(MAX_POLLING_MS);
+  }
+
+  private static void checkProvisionalServer(Reply reply) {
+    assertThat(reply.list().assignments())
+        .singleElement()
+        .returns(true, Assignment::isServer)
+        .returns(2, Assignment::leadSeconds);
+    assertThat(getIntervalMs(reply)).isLessThanOrEqualTo(MAX_POLLING_MS);
   }
 
   @Test

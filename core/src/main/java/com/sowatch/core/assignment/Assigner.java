@@ -188,7 +188,12 @@ public final class Assigner {
 
   /** Renews {@code selected}, retires the viewer's other leases, and returns the list. */
   SourceList issueList(
-      int viewer, Demand demand, IntArrayList selected, long mapVersion, long nowMs) {
+      int viewer,
+      Demand demand,
+      IntArrayList selected,
+      long mapVersion,
+      boolean isProvisional,
+      long nowMs) {
     for (int lease = leases.getFirst(viewer); lease != NONE; lease = leases.getNext(lease)) {
       ledger.setRetired(lease, !isSelected(lease, selected));
     }
@@ -202,7 +207,7 @@ public final class Assigner {
     for (int i = 0; i < selected.size(); i++) {
       int lease = selected.getInt(i);
       ledger.renewLease(lease, nowMs);
-      Assignment assignment = createAssignment(lease, demand, maxCostTier, nowMs);
+      Assignment assignment = createAssignment(lease, demand, maxCostTier, isProvisional, nowMs);
       int relayLease = leases.findRelayLease(lease);
       if (relayLease != NONE) {
         ledger.completeNarrowing(relayLease, nowMs);
@@ -313,7 +318,8 @@ public final class Assigner {
     }
   }
 
-  private Assignment createAssignment(int lease, Demand demand, int maxCostTier, long nowMs) {
+  private Assignment createAssignment(
+      int lease, Demand demand, int maxCostTier, boolean isProvisional, long nowMs) {
     int source = leases.getSource(lease);
     int viewer = leases.getViewer(lease);
     LeaseWindow window = leases.getWindow(lease);
@@ -322,7 +328,8 @@ public final class Assigner {
             ? leases.getFirstPiece(lease)
             : demand.firstPiece();
     int costTier = findCostTier(lease);
-    int leadMs = leads.getListedLeadMs(lease, costTier > 0, costTier < maxCostTier, demand);
+    int leadMs =
+        leads.getListedLeadMs(lease, costTier > 0, costTier < maxCostTier, isProvisional, demand);
     Ticket ticket =
         new Ticket(
             leases.getId(lease),

@@ -65,14 +65,17 @@ final class LeadPolicy {
    * Returns the lead to put in a list.
    *
    * @param isPreferred whether the list also has a source of a costlier kind
+   * @param isProvisional whether the search left out peers that may have the pieces
    */
-  int getListedLeadMs(int lease, boolean isCostly, boolean isPreferred, Demand demand) {
+  int getListedLeadMs(
+      int lease, boolean isCostly, boolean isPreferred, boolean isProvisional, Demand demand) {
     if (isPreferred) {
       return Math.max(leases.getLeadMs(lease), isCostly ? PREFERRED_COSTLY_LEAD_MS : NEAR_LEAD_MS);
     }
     // No peer has these pieces, so viewers just behind can follow only this one.
     boolean isFollowable =
-        members.isServer(leases.getSource(lease))
+        !isProvisional
+            && members.isServer(leases.getSource(lease))
             && leases.getRole(lease) == LeaseRole.PLAYBACK
             && holdings.hasRecord(leases.getViewer(lease));
     if (isCostly && !isFollowable && leases.getLeadMs(lease) <= Assignment.DEFAULT_LEAD_MS) {

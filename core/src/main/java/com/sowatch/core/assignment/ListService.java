@@ -5,6 +5,7 @@ import com.sowatch.core.flat.Rows;
 import com.sowatch.core.index.Locator;
 import com.sowatch.core.index.Swarm;
 import com.sowatch.core.lease.Leases;
+import com.sowatch.core.member.Holdings;
 import com.sowatch.core.member.Playbacks;
 import com.sowatch.core.member.Supplies;
 import com.sowatch.core.ranking.Ranker;
@@ -52,6 +53,7 @@ public final class ListService {
   private static final int WITHDRAWN_RETRY_MS = 30_000;
 
   private final RecordWriter writer;
+  private final Holdings holdings;
   private final Supplies supplies;
   private final Playbacks playbacks;
   private final Leases leases;
@@ -64,7 +66,11 @@ public final class ListService {
   /** The highest version that any leader of this shard has served. */
   private long committedMapVersion;
 
+  private long warmUpStartMs;
   private long warmUpEndMs;
+
+  /** Whether any peer held pieces when the warm-up began. */
+  private boolean hasUnheardHolders;
 
   public ListService(
       ShardTable table,
@@ -74,6 +80,7 @@ public final class ListService {
       Assigner assigner,
       PeerCutoff cutoff) {
     writer = tables.writer;
+    holdings = tables.holdings;
     supplies = tables.supplies;
     playbacks = tables.playbacks;
     leases = tables.leases;
@@ -107,7 +114,9 @@ public final class ListService {
    * Until {@code endMs}, a source's silence says nothing about it, because the leader was not
    * listening. Replacing such sources would turn a failover into a server spike.
    */
-  public void startWarmUp(long endMs) {
+  public void startWarmUp(long nowMs, long endMs) {
+    warmUpStartMs = nowMs;
+    hasUnheardHolders = holdings.getTotalRangeCount() > 0;
     warmUpEndMs = endMs;
   }
 
@@ -152,7 +161,34 @@ public final class ListService {
       return Answer.NONE;
     }
     return new Answer(
-        assigner.issueList(viewer, demand, selected, mapVersion, nowMs), List.of(), null);
+        assigner.issueList(
+            viewer, demand, selected, mapVersion, isProvisional(demand, nowMs), nowMs),
+        List.of(),
+        null);
+  }
+
+  /**
+   * Returns whether a search now leaves peers out: for an urgent piece, or before they have reached
+   * this leader. See journal/bugs/K30.md.
+   */
+  private boolean isProvisional(Demand demand, long nowMs) {
+    return demand.isUrgent() || (hasUnheardHolders && nowMs < warmUpEndMs);
+  }
+
+  /** Returns whether {@code viewer} got a server from such a search, and so must ask again soon. */
+  public boolean hasProvisionalServer(int viewer, Demand demand, long nowMs) {
+    if (!isProvisional(demand, nowMs)) {
+      return false;
+    }
+    long sinceMs = demand.isUrgent() ? nowMs : warmUpStartMs;
+    for (int lease = leases.getFirst(viewer); lease != Rows.NONE; lease = leases.getNext(lease)) {
+      if (leases.isForPlayback(lease)
+          && leases.isOnServer(lease)
+          && leases.getExpiryMs(lease) - LeaseLedger.CHARGED_MS >= sinceMs) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Repeats a heartbeat's search for {@code demand}. See {@link Assigner#seekUpgrade}. */

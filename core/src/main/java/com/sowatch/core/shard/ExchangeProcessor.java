@@ -114,7 +114,9 @@ final class ExchangeProcessor {
 
     boolean isSettled =
         answer.refusal() == null
-            && (exchange.offer() == null || supplies.getListableUntilMs(member) != NEVER);
+            && (exchange.offer() == null || supplies.getListableUntilMs(member) != NEVER)
+            && (exchange.demand() == null
+                || !services.listService.hasProvisionalServer(member, exchange.demand(), nowMs));
     HeartbeatScheduler.Schedule schedule =
         services.scheduler.scheduleExchange(
             member, exchange, isSettled, routing.directory().getShardCount(), paceMs, nowMs);

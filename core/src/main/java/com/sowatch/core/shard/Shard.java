@@ -123,7 +123,7 @@ public final class Shard {
     limiter =
         new StateLimiter(
             tables, services.updater, indexes.swarms(), services.ledger, services.caches);
-    services.listService.startWarmUp(nowMs + WARM_UP_MS);
+    services.listService.startWarmUp(nowMs, nowMs + WARM_UP_MS);
     lastActiveMs = nowMs;
   }
 
@@ -451,7 +451,7 @@ public final class Shard {
   private void advanceTime(long nowMs) {
     tables.advanceTime(nowMs);
     if (nowMs - lastActiveMs > PAUSE_THRESHOLD_MS) {
-      services.listService.startWarmUp(nowMs + WARM_UP_MS);
+      services.listService.startWarmUp(nowMs, nowMs + WARM_UP_MS);
     }
     lastActiveMs = nowMs;
   }
