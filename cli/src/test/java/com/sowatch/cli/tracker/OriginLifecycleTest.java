@@ -8,6 +8,7 @@ import com.sowatch.client.HttpAccountClient;
 import com.sowatch.client.Viewer;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.server.account.AccountService;
 import com.sowatch.server.catalogue.CatalogueFollower;
@@ -16,13 +17,18 @@ import com.sowatch.source.runtime.CloseStack;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -31,7 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The replacement and the import of titles on an origin. */
+/** The replacement, the import and the health of titles on an origin. */
 @Timeout(180)
 class OriginLifecycleTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -39,7 +45,12 @@ class OriginLifecycleTest {
 
   private final CloseStack resources = new CloseStack();
   private final Map<String, byte[]> files = new ConcurrentHashMap<>();
-  private final AtomicInteger requestCount = new AtomicInteger();
+  private final AtomicInteger unsignedRequestCount = new AtomicInteger();
+  private final CompletableFuture<Boolean> testEnd = new CompletableFuture<>();
+
+  /** By the query's token, the status that replaces the file; 0 for no response. */
+  private final Map<String, Integer> statusesByToken = new ConcurrentHashMap<>();
+
   @TempDir Path directory;
   private SingleTracker single;
   private String originUrl;
@@ -61,6 +72,7 @@ class OriginLifecycleTest {
 
   @AfterEach
   void closeResources() {
+    testEnd.complete(true);
     resources.close();
   }
 
@@ -68,10 +80,10 @@ class OriginLifecycleTest {
   void replacedTitleOutlastsASuccessorThatIsDamagedOnItsOrigin() throws Exception {
     publishFilm("second", "--replace", "--keep-hours=0");
     files.get("second")[FILE_BYTES / 2] ^= 1;
-    requestCount.set(0);
+    unsignedRequestCount.set(0);
     resources.push(new SingleTrackerRoles(single).startAccountService(""));
 
-    await().atMost(TIMEOUT).until(() -> requestCount.get() > 0);
+    await().atMost(TIMEOUT).until(() -> unsignedRequestCount.get() > 0);
     await().during(Duration.ofSeconds(6)).atMost(TIMEOUT).until(() -> !isFirstTitleDeleted());
     files.get("second")[FILE_BYTES / 2] ^= 1;
 
@@ -101,6 +113,44 @@ class OriginLifecycleTest {
     }
   }
 
+  @Test
+  void originThatSendsNothingIsReported() throws Exception {
+    statusesByToken.putAll(Map.of("viewer", 0, "", 503));
+
+    startSignedRead();
+
+    await().atMost(TIMEOUT).until(() -> !single.client.getStatus().isReady());
+    assertThat(single.runner.tryCommand("status").output()).contains("its origin");
+  }
+
+  @Test
+  void originThatRefusesOnlyTheUnsignedCheckIsNotFaulty() throws Exception {
+    statusesByToken.putAll(Map.of("viewer", 503, "", 403));
+    unsignedRequestCount.set(0);
+
+    startSignedRead();
+
+    await().atMost(TIMEOUT).until(() -> unsignedRequestCount.get() > 0);
+    await()
+        .during(Duration.ofSeconds(3))
+        .atMost(Duration.ofSeconds(9))
+        .until(() -> single.client.getStatus().isReady());
+  }
+
+  /** Starts a read that ends with its viewer. */
+  private void startSignedRead() throws IOException {
+    AccountService account = resources.push(new SingleTrackerRoles(single).startAccountService(""));
+    Viewer viewer =
+        resources.push(
+            Viewer.createBuilder(
+                    new HttpAccountClient(account.getUri()), directory.resolve("viewer"))
+                .setOriginSigner(url -> URI.create(url + "?token=viewer"))
+                .start());
+    var read =
+        new FutureTask<>(() -> viewer.openTitle("film").openChannel().read(ByteBuffer.allocate(1)));
+    Thread.ofPlatform().daemon().start(read);
+  }
+
   private boolean isFirstTitleDeleted() throws IOException {
     return single.client.listTitleRecords("film", () -> {}).getFirst().state()
         == TitleRecord.State.DELETED;
@@ -113,7 +163,15 @@ class OriginLifecycleTest {
   }
 
   private void sendFile(HttpCall call) throws IOException {
-    requestCount.incrementAndGet();
+    String token = Objects.requireNonNullElse(call.getQueryParameter("token"), "");
+    Integer status = statusesByToken.get(token);
+    unsignedRequestCount.addAndGet(token.isEmpty() ? 1 : 0);
+    if (status != null) {
+      if (status == 0) {
+        testEnd.join();
+      }
+      throw new HttpError(status == 0 ? 503 : status, "the test's fault");
+    }
     byte[] bytes = files.get(call.getPathParameter("path"));
     ByteRange range = ByteRange.parseHeader(call.findRequestHeader("Range"), bytes.length);
     range.writeHeaders(call::setResponseHeader);

@@ -52,6 +52,16 @@ final class HttpFetch {
     cancellation.complete(true);
   }
 
+  /** {@code listener} runs on the event loop, unless the viewer has closed. */
+  void addCancellationListener(Runnable listener) {
+    var unused =
+        cancellation.thenRun(() -> {
+          if (eventLoop.inEventLoop()) {
+            listener.run();
+          }
+        });
+  }
+
   /** {@code connectionTimeMs} is as for {@link OriginRequest#getConnectedMs}. */
   void attachRequest(Runnable closer, LongSupplier connectionTimeMs) {
     connectedMs = connectionTimeMs;

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -56,6 +57,9 @@ public final class OriginDownloader {
   private static final Set<Fault> LASTING_FAULTS =
       Set.of(Fault.CHANGED, Fault.MISSING, Fault.NO_RANGES, Fault.FORBIDDEN_HOST);
 
+  /** Just below the time after which the agent cancels a request that has no connection. */
+  private static final int MIN_SILENCE_MS = 2_500;
+
   private static final int MAX_FAILURE_COUNT = 256;
 
   private record Request(int originIndex, int piece) {}
@@ -68,6 +72,9 @@ public final class OriginDownloader {
   private final OriginFileTable files;
   private final Map<Request, Failure> failures = new ConcurrentHashMap<>();
   private final Map<Integer, Long> reportTimesMs = new HashMap<>();
+
+  /** Whether the application's signer has changed a URL. The account service cannot do that. */
+  private volatile boolean hasSignedUrl;
 
   /** By origin, the shortest time from a request to its first byte. */
   private final Map<Integer, Integer> roundTripsMs = new ConcurrentHashMap<>();
@@ -197,13 +204,29 @@ public final class OriginDownloader {
         file -> {
           URI url = TitleOrigins.resolveFile(access.urls().get(index), file.path());
           String query = index < file.queries().size() ? file.queries().get(index) : "";
-          return connections.signer.apply(
-              query.isEmpty() ? url : TitleOrigins.replaceQuery(url, query));
+          URI grantedUrl = query.isEmpty() ? url : TitleOrigins.replaceQuery(url, query);
+          URI signedUrl = connections.signer.apply(grantedUrl);
+          if (!signedUrl.equals(grantedUrl)) {
+            hasSignedUrl = true;
+          }
+          return signedUrl;
         };
     OriginFiles extents = files.loadFiles(descriptor, access, start, end, fetch);
     var reader = new RangeReader(connections.getOriginClient(access), extents, locator, start, end);
     fetch.attachRequest(reader::close, reader::getConnectedMs);
+    var hasBytes = new AtomicBoolean();
+    long startMs = MonotonicClock.readMs();
+    // The agent cancels a request to a silent host long before the HTTP client's timeout.
+    fetch.addCancellationListener(() -> {
+      long waitMs = MonotonicClock.readMs() - startMs;
+      if (!hasBytes.get() && waitMs >= MIN_SILENCE_MS) {
+        String predicate = "sent no byte for " + waitMs + " ms";
+        recordFailure(
+            request, new OriginException(Fault.UNAVAILABLE, access.urls().get(index), predicate));
+      }
+    });
     reader.readBytes((bytes, count) -> {
+      hasBytes.set(true);
       if (reader.getConnectedMs() >= 0) {
         roundTripsMs.merge(
             index, (int) Math.max(1, MonotonicClock.readMs() - reader.getConnectedMs()), Math::min);
@@ -237,7 +260,8 @@ public final class OriginDownloader {
   /** It blocks. */
   private void requestCheck(int piece) {
     try (OriginRequest request =
-        connections.createServiceRequest(title.getDescriptor(), "check?piece=" + piece)) {
+        connections.createServiceRequest(
+            title.getDescriptor(), "check?piece=" + piece + (hasSignedUrl ? "&signed=true" : ""))) {
       var unused = request.sendPost();
     } catch (IOException e) {
       LOGGER.debug("Cannot report an origin's fault: {}", e.getMessage());

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,7 +48,12 @@ final class OriginMonitor implements AutoCloseable {
         throws IOException, InterruptedException;
   }
 
-  private record Finding(int piece, List<OriginFaults.Fault> faults) {}
+  /** {@code isSigned} if the reporting viewers' application signs the URLs itself. */
+  private record Finding(int piece, boolean isSigned, List<OriginFaults.Fault> faults) {
+    boolean hasOtherSource() {
+      return faults.stream().allMatch(OriginFaults.Fault::hasOtherSource);
+    }
+  }
 
   private final AdminClient admin;
   private final String reporterId;
@@ -81,7 +87,9 @@ final class OriginMonitor implements AutoCloseable {
     long intervalMs = CHECK_INTERVAL.toMillis();
     var _ =
         executor.scheduleWithFixedDelay(
-            () -> findings.forEach((entry, finding) -> checkTitle(entry, finding.piece)),
+            () ->
+                findings.forEach(
+                    (entry, finding) -> checkTitle(entry, finding.piece, finding.isSigned)),
             intervalMs,
             intervalMs,
             TimeUnit.MILLISECONDS);
@@ -92,12 +100,13 @@ final class OriginMonitor implements AutoCloseable {
   }
 
   /** Does nothing while too many checks run. Viewers repeat their reports. */
-  void requestCheck(CatalogueEntry entry, int piece) {
+  void requestCheck(CatalogueEntry entry, int piece, boolean isSigned) {
     if (checkedTitles.getIfPresent(entry) == null && permits.tryAcquire()) {
       checkedTitles.put(entry, true);
       executor.execute(() -> {
         try {
-          checkTitle(entry, piece);
+          Finding previous = findings.get(entry);
+          checkTitle(entry, piece, isSigned && (previous == null || previous.isSigned));
         } finally {
           permits.release();
         }
@@ -110,13 +119,13 @@ final class OriginMonitor implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private void checkTitle(CatalogueEntry entry, int piece) {
+  private void checkTitle(CatalogueEntry entry, int piece, boolean isSigned) {
     try {
-      var finding = new Finding(piece, findFaults(entry, piece));
+      var finding = new Finding(piece, isSigned, findFaults(entry, piece, isSigned));
       Finding previous = findings.get(entry);
       // An intact piece says nothing about another one that was faulty.
       if (previous == null
-          ? finding.faults.isEmpty() || findings.size() >= OriginFaults.MAX_FAULT_COUNT
+          ? finding.faults.isEmpty() || !reserveCapacity(finding)
           : previous.equals(finding)
               || (previous.piece != piece && finding.faults.size() <= previous.faults.size())) {
         return;
@@ -136,7 +145,18 @@ final class OriginMonitor implements AutoCloseable {
     }
   }
 
-  private List<OriginFaults.Fault> findFaults(CatalogueEntry entry, int piece)
+  /** A title without any source displaces one that has another. */
+  private boolean reserveCapacity(Finding finding) {
+    return findings.size() < OriginFaults.MAX_FAULT_COUNT
+        || (!finding.hasOtherSource()
+            && findings.entrySet().stream()
+                .filter(each -> each.getValue().hasOtherSource())
+                .findAny()
+                .map(each -> findings.remove(each.getKey()))
+                .isPresent());
+  }
+
+  private List<OriginFaults.Fault> findFaults(CatalogueEntry entry, int piece, boolean isSigned)
       throws IOException, InterruptedException {
     TitleLocation location = locator.findLocation(entry);
     TitleOrigins origins = location == null ? null : location.origins();
@@ -152,7 +172,10 @@ final class OriginMonitor implements AutoCloseable {
               new OriginReader(client, url, signer, ATTEMPT_COUNT)
                   .readPiece(content.manifest(), content.files(), piece);
         } catch (OriginException e) {
-          messages.add("title \"%s\": its origin %s".formatted(entry.name(), e.getMessage()));
+          // Without the application's signature, a healthy origin may refuse in any way.
+          if (!isSigned || e.getFault() == OriginException.Fault.UNAVAILABLE) {
+            messages.add("title \"%s\": its origin %s".formatted(entry.name(), e.getMessage()));
+          }
         }
       }
     }
@@ -167,6 +190,7 @@ final class OriginMonitor implements AutoCloseable {
     List<OriginFaults.Fault> faults =
         findings.values().stream()
             .flatMap(finding -> finding.faults.stream())
+            .sorted(Comparator.comparing(OriginFaults.Fault::hasOtherSource))
             .limit(OriginFaults.MAX_FAULT_COUNT)
             .toList();
     try {

@@ -313,7 +313,10 @@ final class OriginRoutes implements AutoCloseable {
   }
 
   private void requestCheck(Request request) throws IOException {
-    monitor.requestCheck(request.entry, parsePiece(request));
+    monitor.requestCheck(
+        request.entry,
+        parsePiece(request),
+        "true".equals(request.call.getQueryParameter("signed")));
     request.call.sendHeaders(202, 0);
   }
 

@@ -104,6 +104,7 @@ public final class TitleSynchronizer implements AutoCloseable {
   private final Map<Integer, Deletion> deletions = new ConcurrentHashMap<>();
   private final Map<Integer, Confirmation> unconfirmedDeletions = new HashMap<>();
   private final AtomicBoolean isCleaningUp = new AtomicBoolean();
+  private final UnavailableOriginLimiter originLimiter = new UnavailableOriginLimiter();
   private final UnusedFiles unusedFiles;
 
   public TitleSynchronizer(
@@ -294,9 +295,13 @@ public final class TitleSynchronizer implements AutoCloseable {
     // An origin's bytes cost more. After a failure, attempts choose between the two at random.
     if (origins != null
         && (servers.isEmpty() || (backoff != null && ThreadLocalRandom.current().nextBoolean()))) {
-      try (var download = new OriginDownload(admin, entry, origins, settings.origins)) {
-        copier.copyTitle(titleId, download.getManifest(), damagedStamp, download::fetchPiece);
-      }
+      originLimiter.runCopy(
+          origins,
+          () -> {
+            try (var download = new OriginDownload(admin, entry, origins, settings.origins)) {
+              copier.copyTitle(titleId, download.getManifest(), damagedStamp, download::fetchPiece);
+            }
+          });
       return;
     }
     Duration timeout =
