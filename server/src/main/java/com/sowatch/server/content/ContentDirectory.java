@@ -334,7 +334,9 @@ public final class ContentDirectory implements PieceStore {
   public @Nullable StoredPiece findPiece(int titleId, int piece) {
     Entry entry = entries.get(titleId);
     TitleFile file = entry == null || isMismatched(titleId, entry) ? null : entry.file();
-    return file == null || piece >= file.layout().getPieceCount() ? null : file.locatePiece(piece);
+    return entry == null || file == null || piece >= file.layout().getPieceCount()
+        ? null
+        : file.locateScannedPiece(piece, entry.version());
   }
 
   /** Hashes the piece again, since its file may only have been missing, or has been replaced. */

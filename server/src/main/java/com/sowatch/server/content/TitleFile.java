@@ -8,6 +8,7 @@ import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.storage.FileIo;
+import com.sowatch.source.storage.FileStamp;
 import com.sowatch.source.storage.StoredPiece;
 import java.io.EOFException;
 import java.io.IOException;
@@ -43,6 +44,19 @@ record TitleFile(Path path, Manifest.Layout layout, boolean isSealed)
 
     FormatException(@Nullable String message) {
       super(message);
+    }
+  }
+
+  /** Another title's file has matching hashes of its own, and may replace this between scans. */
+  private record ScannedHashes(TitleFile title, ContentDirectory.FileVersion version)
+      implements StoredPiece.HashSource {
+    @Override
+    public ByteBuffer readHash(FileChannel file, int piece) throws IOException {
+      if (!FileStamp.readStamp(title.path).equals(version.stamp())
+          && !title.readDigest().equals(version.digest())) {
+        return ByteBuffer.allocate(0); // No piece has this hash.
+      }
+      return title.readHash(file, piece);
     }
   }
 
@@ -149,6 +163,13 @@ record TitleFile(Path path, Manifest.Layout layout, boolean isSealed)
   StoredPiece locatePiece(int piece) {
     long offset = getContentOffset(layout) + (long) piece * layout.pieceBytes();
     return new StoredPiece(piece, layout.getPieceLength(piece), path, offset, this);
+  }
+
+  /** Like {@link #locatePiece}. The piece is damaged once the file has another manifest. */
+  StoredPiece locateScannedPiece(int piece, ContentDirectory.FileVersion version) {
+    StoredPiece stored = locatePiece(piece);
+    return new StoredPiece(
+        piece, stored.length(), path, stored.offset(), new ScannedHashes(this, version));
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.Title;
 import com.sowatch.server.media.TitleSource;
+import com.sowatch.source.storage.StoredPiece;
 import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -370,6 +371,21 @@ class ContentDirectoryTest {
 
     assertThat(content.getIntactTitleIds().stream()).containsExactly(3);
     assertThat(directory).isDirectoryContaining("glob:**.quarantined");
+  }
+
+  @Test
+  void fileThatAnotherTitleOverwritesIsNotServedBeforeTheNextScan() throws IOException {
+    publishTitle(2_500);
+    Path input = Files.write(temporaryDirectory.resolve("other"), new byte[2_500]);
+    try (StagedTitle staged =
+        StagedTitle.stageTitle(TitleSource.readPath(input, PIECE_BYTES), directory, "")) {
+      staged.commitUnsynced(4);
+    }
+
+    Files.write(titleFile, Files.readAllBytes(directory.resolve("4.title")));
+
+    assertThatThrownBy(() -> content.findPiece(3, 0).readVerifiedBytes())
+        .isInstanceOf(StoredPiece.DamagedException.class);
   }
 
   /** Keeps the modification time, as a failing disk does. */
