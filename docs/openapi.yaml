@@ -376,6 +376,23 @@ paths:
           description: OK
           content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/DivergedTitle'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/report-state:
+    get:
+      summary: What followers have reported of a divergence.
+      x-access: account
+      parameters:
+        - $ref: '#/components/parameters/AllowStale'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  is_incomplete: {type: boolean, description: Whether a follower may be in the middle of a large report.}
+                  withdrawn_names: {type: array, items: {type: string}, description: Withdrawn or deleted on followers only.}
+        default: {$ref: '#/components/responses/Error'}
   /v1/catalogue/import:
     post:
       summary: Adopt the writes to about 500 diverged titles, and return those titles. Repeat it until it returns none.

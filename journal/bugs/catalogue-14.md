@@ -8,6 +8,12 @@ Found by a model testing publishing and the title lifecycle. While the only serv
 
 **Fix.** A tracker that locates a successor with a server remembers that, and stores `titles/served/ID` in the control table within a second. The fallback ends with either. The write is in the background, because locations must not need the control group. Account services never lower a name's id either ([catalogue-4](catalogue-4.md)).
 
-**Cost.** During such a restart the name gets 503 or a cached descriptor. Another tracker can still fall back until the mark has reached it, which takes as long as the control group has no quorum.
+**Cost.** During such a restart the name gets 503 or a cached descriptor.
 
 **Test.** `TitleLifecycleTest.nameNeverReturnsToAReplacedTitle` fails without the fix. On real processes, 0 of 3,285 descriptors named the replaced title.
+
+## Without a control quorum
+
+The mark then reached no other tracker, which still fell back. Now a tracker asks the others before it does, and waits at most 200 ms. Test: `catalogue/name_returns_without_control_quorum`.
+
+If the tracker that located the successor is unreachable too, and so is the successor's server, nothing within reach differs from a successor that never arrived. Refusing the name then would break the promise that a reachable server's title plays.

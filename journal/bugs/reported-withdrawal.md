@@ -21,3 +21,5 @@ It is an overlay and no write: a discard ends it, an import sees no conflict, an
 If the new trackers' clock is behind by more than the time from the withdrawal to their start, they take it for a drill's, and only name the followers that lack it. The clock decides nothing about the import.
 
 **Tests.** `divergence/reported_withdrawal_is_not_enforced` again requires that the title does not play, and `drill_server_joins_production` passes unchanged. `LateReportTest` has the boundary and the undo.
+
+**Slow clocks.** A withdrawal that is dated after the trackers' present now binds too, since one of the clocks is wrong. The mistake is left only if their clock passes the withdrawal's time between their start and its first report. Test: `LateReportTest.reportedWithdrawalBindsIfTheClocksHaveBeenSetBackPastIt`.

@@ -21,7 +21,8 @@ public final class ConfigOptions {
 
   @Option(
       names = "--print-config",
-      description = "Check the configuration, print its effective values and exit.")
+      description =
+          "Check the configuration file, but none that it names, print its values and exit.")
   boolean isPrintOnly;
 
   @Mixin final OutputOptions output = new OutputOptions();

@@ -1,21 +1,26 @@
 package com.sowatch.cli.tracker;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.DivergedTitle;
 import com.sowatch.admin.DivergenceSelection;
+import com.sowatch.admin.ReportState;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleNames;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
+import com.sowatch.http.HttpError;
 import com.sowatch.server.catalogue.CatalogueFile;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +32,7 @@ import picocli.CommandLine.Parameters;
     name = "catalogue",
     description = "Adopt or discard title writes that only servers or account services have.")
 public final class CatalogueCommand {
+  private static final Duration REPORT_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final String NOT_DIVERGED = "the catalogue has not diverged";
 
   /** The options of an import or a discard. */
@@ -129,11 +135,24 @@ public final class CatalogueCommand {
     var selection = new DivergenceSelection(options.names, options.followerId);
     List<DivergedTitle> titles = new ArrayList<>();
     try {
-      DivergedTitle[] batch;
-      do {
-        batch =
-            client.sendJson("POST", "/v1/catalogue/" + action, selection, DivergedTitle[].class);
-      } while (titles.addAll(List.of(batch)));
+      while (true) {
+        try {
+          DivergedTitle[] batch =
+              client.sendJson("POST", "/v1/catalogue/" + action, selection, DivergedTitle[].class);
+          if (titles.addAll(List.of(batch))) {
+            continue;
+          }
+          if (!ReportState.fetchState(client).isIncomplete()) {
+            break;
+          }
+        } catch (HttpError e) {
+          // A report that arrives after the request refuses it.
+          if (e.getStatus() != 409 || !e.isRetryable()) {
+            throw e;
+          }
+        }
+        Uninterruptibles.sleepUninterruptibly(REPORT_POLL_INTERVAL);
+      }
     } finally {
       options.output.printResult(titles, formatTitles(action + "ed", titles) + summarize(titles));
     }
@@ -145,10 +164,22 @@ public final class CatalogueCommand {
       options.output.printWarning(
           "titles on origins that may not play until you run their commands: " + repairCount);
     }
-    int remainingCount = fetchTitles(client).size();
-    if (remainingCount > 0) {
+    List<DivergedTitle> remaining = fetchTitles(client);
+    if (!remaining.isEmpty()) {
       options.output.printWarning(
-          "titles that remain diverged: " + remainingCount + "; see `sowatch catalogue diff`");
+          "titles that remain diverged: " + remaining.size() + "; see `sowatch catalogue diff`");
+    }
+    checkNames(client, options.names, Stream.concat(titles.stream(), remaining.stream()).toList());
+  }
+
+  /** Throws for a mistyped name. {@code titles} are or were diverged. */
+  private static void checkNames(AdminClient client, Set<String> names, List<DivergedTitle> titles)
+      throws IOException {
+    for (String name : names) {
+      if (titles.stream().noneMatch(title -> TitleNames.isEquivalent(name, title.name()))
+          && client.listTitleRecords(name, () -> {}).isEmpty()) {
+        throw new IOException("--title \"" + name + "\" is neither diverged nor in the catalogue");
+      }
     }
   }
 

@@ -1,7 +1,9 @@
 package com.sowatch.cli.tracker;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.ReportState;
 import com.sowatch.admin.SplitRequest;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.cli.AdminOptions;
@@ -15,6 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,8 +36,9 @@ public final class TitleCommand {
       Title title,
       String manifestDigest,
       String state,
-      @Nullable String deletionTime) {
-    static Row fromRecord(TitleRecord record) {
+      @Nullable String deletionTime,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isWithdrawnOnFollowers) {
+    static Row fromRecord(TitleRecord record, Set<String> withdrawnNames) {
       CatalogueEntry entry = record.entry();
       boolean isReplaced = !record.isCurrent() && record.state() != TitleRecord.State.DELETED;
       return new Row(
@@ -44,7 +48,8 @@ public final class TitleCommand {
           isReplaced && record.isAvailable()
               ? "replaced"
               : record.state().name().toLowerCase(Locale.ROOT),
-          isReplaced ? Instant.ofEpochSecond(record.deletionEpochSecond()).toString() : null);
+          isReplaced ? Instant.ofEpochSecond(record.deletionEpochSecond()).toString() : null,
+          record.isAvailable() && withdrawnNames.contains(entry.name()));
     }
   }
 
@@ -58,12 +63,15 @@ public final class TitleCommand {
       @Mixin OutputOptions output)
       throws IOException {
     try (AdminClient client = admin.createClient()) {
-      printRecords(
+      Set<String> withdrawnNames = ReportState.fetchState(client).withdrawnNames();
+      printRows(
           Stream.of(
                   client.getJsonOrStale(
                       "/v1/catalogue/records", TitleRecord[].class, output::warnOfStaleResult))
               .filter(record -> includesAll || record.isCurrent())
-              .filter(record -> !isWithdrawnOnly || record.state() == TitleRecord.State.WITHDRAWN)
+              .map(record -> Row.fromRecord(record, withdrawnNames))
+              .filter(row ->
+                  !isWithdrawnOnly || row.state.equals("withdrawn") || row.isWithdrawnOnFollowers)
               .toList(),
           output);
     }
@@ -79,7 +87,11 @@ public final class TitleCommand {
       throws IOException {
     try (AdminClient client = admin.createClient()) {
       String path = "/v1/titles/" + AdminClient.encodeText(name);
-      printRecords(List.of(client.sendJson("DELETE", path, Map.of(), TitleRecord[].class)), output);
+      printRows(
+          Stream.of(client.sendJson("DELETE", path, Map.of(), TitleRecord[].class))
+              .map(record -> Row.fromRecord(record, Set.of()))
+              .toList(),
+          output);
     }
   }
 
@@ -109,12 +121,15 @@ public final class TitleCommand {
     }
   }
 
-  private static void printRecords(List<TitleRecord> records, OutputOptions output) {
-    List<Row> rows = records.stream().map(Row::fromRecord).toList();
+  private static void printRows(List<Row> rows, OutputOptions output) {
     var table = new TextTable("ID", "BYTES", "PIECES", "STATE", "NAME");
     for (Row row : rows) {
       table.addRow(
-          row.title.id(), row.title.byteCount(), row.title.getPieceCount(), row.state, row.name);
+          row.title.id(),
+          row.title.byteCount(),
+          row.title.getPieceCount(),
+          row.isWithdrawnOnFollowers ? "withdrawn on followers" : row.state,
+          row.name);
     }
     output.printResult(rows, table.toString());
   }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.CatalogueStatus;
+import com.sowatch.admin.RegistrationBatch;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.client.HttpAccountClient;
@@ -26,6 +27,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +84,8 @@ class DivergedCatalogueTest {
     }
     assertThat(single.runner.runCommand("catalogue", "diff"))
         .contains("withdrawn on followers, and available on the trackers");
+    assertThat(single.runner.runCommand("title", "list", "--withdrawn"))
+        .contains("withdrawn on followers", "film");
     assertThat(single.runner.tryCommand("title", "delete", "film").errors())
         .contains("diverged", "sowatch catalogue discard");
     assertThat(readTitle(viewer.openTitle("later"))).isEqualTo("later");
@@ -295,6 +300,40 @@ class DivergedCatalogueTest {
       single.client.pollCatalogue("account-" + i, null);
       assertThat(listUnconfirmedIds()).contains("account-" + i);
     }
+  }
+
+  @Test
+  void importWaitsForTheRestOfALargeReport() throws Exception {
+    Path backup = createBackup();
+    single.client.registerTitles(
+        new RegistrationBatch(
+            IntStream.range(0, 301)
+                .mapToObj(index -> ControlFailureTest.createRegistration("film-" + index))
+                .toList(),
+            null));
+    var records = single.client.pollCatalogue("server-9", null).records();
+    single.restoreBackup(backup);
+    single.client.reportDivergedRecords("server-9", records.subList(0, 300));
+
+    var output =
+        CompletableFuture.supplyAsync(() -> single.runner.runCommand("catalogue", "import"));
+    await().atMost(TIMEOUT).until(() -> single.client.listTitles().size() == 300);
+    await().during(Duration.ofSeconds(1)).atMost(TIMEOUT).until(() -> !output.isDone());
+    single.client.reportDivergedRecords("server-9", records.subList(300, 301));
+
+    assertThat(output.get()).contains("titles resolved: 301");
+  }
+
+  @Test
+  void mistypedAndReservedNamesAreRefused() throws Exception {
+    publishTitle("film", "film");
+
+    single.runner.runCommand("catalogue", "import", "--title=film");
+    assertThat(single.runner.tryCommand("catalogue", "import", "--title=flim").status()).isOne();
+    assertThat(single.runner.tryCommand("catalogue", "discard", "--title=flim").status()).isOne();
+    assertThatThrownBy(
+            () -> single.client.registerTitle(ControlFailureTest.createRegistration("(total)")))
+        .hasMessageContaining("reserved");
   }
 
   private List<String> listUnconfirmedIds() throws IOException {

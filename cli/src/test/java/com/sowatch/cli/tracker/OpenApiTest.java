@@ -439,7 +439,7 @@ class OpenApiTest {
         "POST /v1/catalogue/diverged-records",
         "{'follower_id':'silent','records':[%s]}"
             .formatted(record.toString().replace("film", "lost")));
-    callRoutes("GET /v1/catalogue/divergence");
+    callRoutes("GET /v1/catalogue/divergence", "GET /v1/catalogue/report-state");
     callRoute("POST /v1/catalogue/import", "{'names':['film'],'follower_id':'silent'}");
     callRoute("POST /v1/catalogue/discard", "{}");
     await()

@@ -10,6 +10,7 @@ import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.DivergenceSelection;
 import com.sowatch.admin.FollowerState;
 import com.sowatch.admin.ReachedVersions;
+import com.sowatch.admin.ReportState;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
@@ -106,6 +107,8 @@ public final class FollowerRoutes {
           long revision = Routes.parseNumber("after", text, 0, Long.MAX_VALUE - 1);
           return PreviousReleasePoll.readPage(store, revision, createSigner(), clusterId);
         });
+    Routes.addReadRoute(
+        http, ReportState.PATH, Access.ACCOUNT, store, _ -> divergence.getReportState());
     addResolutionRoute(http, "/v1/catalogue/import", true);
     addResolutionRoute(http, "/v1/catalogue/discard", false);
     Routes.addReadRoute(

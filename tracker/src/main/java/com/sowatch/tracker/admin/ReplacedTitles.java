@@ -9,7 +9,9 @@ import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
+import com.sowatch.tracker.control.NodeRpc;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,6 +36,11 @@ public final class ReplacedTitles {
     TitleLocation locateRecord(TitleRecord record, Endpoint address) throws InterruptedException;
   }
 
+  private static final NodeRpc.Method<TitleRecord, Boolean> IS_SERVED =
+      new NodeRpc.Method<>(
+          "node.isServed", TitleRecord.class, Boolean.class, Duration.ofMillis(200));
+
+  private final ControlPlane control;
   private final ControlStore store;
   private final Catalogue catalogue;
   private final Locator locator;
@@ -49,10 +56,12 @@ public final class ReplacedTitles {
   private final Cache<CatalogueEntry, Boolean> intactTitles =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(5)).build();
 
-  ReplacedTitles(ControlStore store, Catalogue catalogue, Locator locator) {
-    this.store = store;
+  ReplacedTitles(ControlPlane control, Catalogue catalogue, Locator locator) {
+    this.control = control;
+    store = control.getStore();
     this.catalogue = catalogue;
     this.locator = locator;
+    control.getRpc().registerHandler(IS_SERVED, this::isServed);
   }
 
   void recordIntactTitle(CatalogueEntry entry) {
@@ -80,7 +89,7 @@ public final class ReplacedTitles {
         }
         TitleLocation earlier = replaced.isAvailable() ? locateId(replaced, address) : location;
         if (earlier.hasSource()) {
-          return earlier;
+          return confirmServed(current) ? location : earlier;
         }
         if (isServed(replaced)) {
           break;
@@ -114,6 +123,16 @@ public final class ReplacedTitles {
 
   private boolean isServed(TitleRecord record) {
     return locatedRecords.contains(record) || catalogue.isServed(record.getId());
+  }
+
+  /** Asks the other trackers, whose marks cannot arrive while the control group has no quorum. */
+  private boolean confirmServed(TitleRecord record) throws InterruptedException {
+    List<Integer> nodeIds = control.getLayout().getValue().getMemberIds();
+    boolean isServed = control.getRpc().callNodes(nodeIds, IS_SERVED, record).containsValue(true);
+    if (isServed) {
+      locatedRecords.add(record);
+    }
+    return isServed;
   }
 
   private void saveServedSuccessors() throws InterruptedException {

@@ -109,9 +109,7 @@ public final class TitleRoutes {
     catalogue = new Catalogue(control.getStore());
     replacedTitles =
         new ReplacedTitles(
-            control.getStore(),
-            catalogue,
-            (record, address) -> locateRecord(record, address, false));
+            control, catalogue, (record, address) -> locateRecord(record, address, false));
     control
         .getRpc()
         .registerHandler(

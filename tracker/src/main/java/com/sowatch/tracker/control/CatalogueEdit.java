@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,8 @@ final class CatalogueEdit {
 
   /** The control table's epoch in which the latest id was assigned; -1 if a follower had it. */
   private static final String EPOCH_KEY = "titles/epoch";
+
+  private static final Set<String> RESERVED_NAMES = Set.of("(total)", "(other)");
 
   /** The order in which titles had their name. */
   static final Comparator<TitleRecord> SUCCESSION =
@@ -177,6 +180,10 @@ final class CatalogueEdit {
       return existing.entry();
     }
     List<StoredRecord> earlier = listSuccession(registration.name());
+    if (earlier.isEmpty() && RESERVED_NAMES.contains(registration.name())) {
+      throw new IllegalArgumentException(
+          "the name \"" + registration.name() + "\" is reserved for a row of the savings report");
+    }
     var record =
         new TitleRecord(
             registration.createEntry(allocateId()),
@@ -276,14 +283,16 @@ final class CatalogueEdit {
 
   /**
    * Returns {@code reported}, as binding if it is a withdrawal that these trackers can have lost.
-   * One that is later than their start was written elsewhere, as in a drill.
+   * One that is later than their start was written elsewhere, as in a drill, unless it is also
+   * later than the present, which shows that a clock is wrong.
    */
   DivergedRecord bindWithdrawal(DivergedRecord reported) {
     TitleRecord record = reported.signed().record();
     return reported.isAuthentic()
             && record.isCurrent()
             && !record.isAvailable()
-            && record.version() <= readNumber(ColdStartDetector.START_KEY)
+            && (record.version() <= readNumber(ColdStartDetector.START_KEY)
+                || record.version() > now.toEpochMilli())
         ? reported.withBindingSequence(position.sequence())
         : reported;
   }
@@ -341,7 +350,7 @@ final class CatalogueEdit {
     return WRITE_PREFIX + writeId + "/" + titleId;
   }
 
-  private void writeRecord(TitleRecord record) {
+  void writeRecord(TitleRecord record) {
     putRecord(record, appendWriteId(findRecord(record.getId())));
   }
 

@@ -80,6 +80,7 @@ final class CatalogueIndex {
   private final TitleNames names = new TitleNames();
   private final Set<Integer> replacedIds = new TreeSet<>();
   private final Set<Integer> unavailableIds = new HashSet<>();
+  private final Set<Integer> unsequencedIds = new TreeSet<>();
   private final Map<Integer, Long> undoTimesNs = new HashMap<>();
   private final Map<String, String> historyValues = new HashMap<>();
   private DivergenceIndex divergence = new DivergenceIndex();
@@ -136,6 +137,12 @@ final class CatalogueIndex {
   synchronized List<TitleRecord> listReplacedRecords() {
     applyChanges();
     return streamRecords(replacedIds).map(StoredRecord::record).toList();
+  }
+
+  /** Returns the ids whose records a tracker of dc6fd203 has changed since the migration. */
+  synchronized List<Integer> listUnsequencedIds() {
+    applyChanges();
+    return List.copyOf(unsequencedIds);
   }
 
   synchronized List<DivergedRecord> listDivergedRecords(String name) {
@@ -288,6 +295,7 @@ final class CatalogueIndex {
     }
     Map<Integer, TitleRecord> records = new HashMap<>();
     Map<Integer, Writes> writes = new HashMap<>();
+    Map<Integer, Long> revisions = new HashMap<>();
     Map<String, String> originsByKey = new HashMap<>();
     for (ControlTable.Entry entry : page.entries()) {
       String key = entry.key();
@@ -300,10 +308,12 @@ final class CatalogueIndex {
       } else if (value != null && key.startsWith(RECORD_PREFIX)) {
         TitleRecord record = Json.MAPPER.readValue(value, TitleRecord.class);
         records.put(record.getId(), record);
+        revisions.put(record.getId(), entry.revision());
       } else if (value != null && key.startsWith(ENTRY_PREFIX)) {
         TitleRecord record = inferRecord(Json.MAPPER.readValue(value, CatalogueEntry.class));
         if (!recordsById.containsKey(record.getId())) {
           records.putIfAbsent(record.getId(), record);
+          revisions.putIfAbsent(record.getId(), entry.revision());
         }
       } else if (value != null && key.startsWith(Catalogue.ORIGINS_PREFIX)) {
         originsByKey.put(key, value);
@@ -320,9 +330,22 @@ final class CatalogueIndex {
     }
     streamRecords(writes.keySet().stream().filter(recordsById::containsKey).toList())
         .forEach(stored -> records.putIfAbsent(stored.getId(), stored.record()));
+    long migrationRevision = findMigrationRevision();
     records.forEach((titleId, record) -> {
-      Writes latest = writes.getOrDefault(titleId, new Writes(List.of(), 0));
       StoredRecord previous = recordsById.get(titleId);
+      Writes latest =
+          writes.getOrDefault(
+              titleId,
+              previous == null
+                  ? new Writes(List.of(), 0)
+                  : new Writes(previous.writeIds(), previous.sequence()));
+      long recordRevision = revisions.getOrDefault(titleId, 0L);
+      if (recordRevision > migrationRevision
+          && recordRevision > table.getEntry(WRITES_PREFIX + titleId).revision()) {
+        unsequencedIds.add(titleId);
+      } else {
+        unsequencedIds.remove(titleId);
+      }
       String originsText =
           originsByKey.getOrDefault(
               Catalogue.formatOriginsKey(record.entry()),
@@ -334,7 +357,19 @@ final class CatalogueIndex {
     revision = page.endRevision();
   }
 
+  /** Once the log has wrapped, the start of the migration stands for its end. */
+  private long findMigrationRevision() {
+    ControlTable.Entry first = table.getEntry(formatLogKey(1));
+    if (first.value() == null) {
+      return Long.MAX_VALUE;
+    }
+    return Json.MAPPER.readValue(first.value(), CataloguePosition.class).sequence() == 1
+        ? first.revision()
+        : table.getEntry(FeatureVersion.KEY).revision();
+  }
+
   private void clearIndex() {
+    unsequencedIds.clear();
     recordsById.clear();
     recordsByOrder.clear();
     idsByName.clear();

@@ -26,6 +26,7 @@ public final class CatalogueMaintenance {
     if (store.isLeader()) {
       store.getFeatureVersion().completeUpgrade();
     }
+    CatalogueMigration.appendUnsequencedRecords(store);
   }
 
   /**

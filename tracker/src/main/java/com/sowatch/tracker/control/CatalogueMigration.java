@@ -1,12 +1,14 @@
 package com.sowatch.tracker.control;
 
 import com.google.common.collect.Iterables;
+import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.io.Json;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,27 @@ final class CatalogueMigration {
           }
           return true;
         });
+  }
+
+  /**
+   * Appends to the history the records that a control leader of dc6fd203 has committed since the
+   * migration, as after a downgrade or a rollback of its machine. Followers get no others.
+   */
+  static void appendUnsequencedRecords(ControlStore store) throws InterruptedException {
+    CatalogueIndex index = store.getCatalogueIndex();
+    if (!index.listUnsequencedIds().isEmpty()) {
+      new Catalogue(store)
+          .runEdit(edit -> {
+            index.listUnsequencedIds().stream()
+                .limit(SignedTitleRecord.MAX_BATCH_SIZE)
+                .forEach(titleId -> {
+                  // The commit fails if that leader changes the record again.
+                  var _ = edit.readValue(CatalogueIndex.RECORD_PREFIX + titleId);
+                  edit.writeRecord(Objects.requireNonNull(index.findRecord(titleId)));
+                });
+            return true;
+          });
+    }
   }
 
   /** The index derives these records from the policy. */

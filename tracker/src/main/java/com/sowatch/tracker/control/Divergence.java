@@ -2,9 +2,11 @@ package com.sowatch.tracker.control;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.sowatch.admin.DivergedTitle;
 import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.DivergenceSelection;
+import com.sowatch.admin.ReportState;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
@@ -12,6 +14,7 @@ import com.sowatch.http.HttpError;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.io.Json;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -39,6 +42,13 @@ public final class Divergence {
   /** By id, marks a lost title that release dc6fd203 renumbered, since its id had been reused. */
   static final String RENUMBERED_PREFIX = "titles/original-id/";
 
+  /** The Unix time in ms at which a follower last reported new records in a large batch. */
+  private static final String LARGE_REPORT_KEY = "titles/large-report-time";
+
+  /** A follower with more records sends them within this time. */
+  private static final Duration LARGE_REPORT_TIMEOUT = Duration.ofSeconds(20);
+
+  private final ControlStore store;
   private final Catalogue catalogue;
   private final CatalogueIndex index;
   private final ReentrantLock reportLock = new ReentrantLock(true);
@@ -47,6 +57,7 @@ public final class Divergence {
   public record Summary(int recordCount, List<String> names, List<String> followerIds) {}
 
   public Divergence(ControlStore store) {
+    this.store = store;
     catalogue = new Catalogue(store);
     index = store.getCatalogueIndex();
   }
@@ -85,6 +96,19 @@ public final class Divergence {
     return followerIds;
   }
 
+  /** Reads the local copy. */
+  public ReportState getReportState() {
+    String text = store.getValue(LARGE_REPORT_KEY);
+    return new ReportState(
+        text != null
+            && Math.abs(System.currentTimeMillis() - Long.parseLong(text))
+                < LARGE_REPORT_TIMEOUT.toMillis(),
+        Sets.union(
+                findReportedWithdrawals().keySet(),
+                index.getStoppedTitles().bindingSequences().keySet())
+            .immutableCopy());
+  }
+
   /** Stores the records that are new here, and returns the index of each that is pending. */
   public List<Integer> recordReport(DivergenceReport report, DocumentSigner signer)
       throws InterruptedException {
@@ -92,6 +116,10 @@ public final class Divergence {
         report.records().stream()
             .map(each -> DivergedRecord.fromReport(each, StoredRecord.isAuthentic(each, signer)))
             .toList();
+    // Of two consecutive batches of a follower, one is at least half full.
+    boolean isLarge =
+        2 * report.records().stream().mapToInt(SignedTitleRecord::computeWeight).sum()
+            >= SignedTitleRecord.MAX_BATCH_SIZE;
     // All followers report at once, and other writes must wait for at most one of them.
     reportLock.lockInterruptibly();
     try {
@@ -103,6 +131,12 @@ public final class Divergence {
               if (storeRecord(edit, records.get(i), report)) {
                 indexes.add(i);
               }
+            }
+            if (isLarge
+                && indexes.stream()
+                    .anyMatch(each -> store.getValue(records.get(each).formatKey()) == null)) {
+              edit.getDraft()
+                  .putGuardValue(LARGE_REPORT_KEY, Long.toString(System.currentTimeMillis()));
             }
             return indexes;
           });

@@ -171,6 +171,22 @@ class CatalogueMigrationTest {
   }
 
   @Test
+  void writesOfADowngradedLeaderReachFollowers() throws Exception {
+    node.publishTitle("film", 1);
+    server.pollNode(node);
+    writeRecord(createRecord("film", 0, WITHDRAWN, 500));
+    writeRecord(createRecord("series", 1, AVAILABLE, 0));
+    node.store.confirmCopy();
+
+    CatalogueMigration.appendUnsequencedRecords(node.store);
+
+    assertThat(server.pollNode(node).records())
+        .extracting(signed -> signed.record().state())
+        .containsExactly(WITHDRAWN, AVAILABLE);
+    assertThat(node.store.getCatalogueIndex().listUnsequencedIds()).isEmpty();
+  }
+
+  @Test
   void untimedPublicationIsNotWithdrawnByAnOlderDeletionOfItsName() throws Exception {
     writeRecord(createRecord("film", 0, DELETED, 500));
     addFollowerRecord(createRecord("film", 1, AVAILABLE, 0));

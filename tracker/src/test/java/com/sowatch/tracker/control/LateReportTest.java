@@ -10,6 +10,11 @@ import com.sowatch.admin.DivergedTitle;
 import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.DivergenceSelection;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.testing.ExpectedFailure;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -126,6 +131,46 @@ class LateReportTest extends DivergenceFixture {
     assertThat(other.pollNode(node).withdrawnEntries()).isEmpty();
     assertThat(node.catalogue.getUnavailableIds()).isEmpty();
     assertThat(node.catalogue.getWithdrawalSequences()).isEmpty();
+  }
+
+  @Test
+  void reportedWithdrawalBindsIfTheClocksHaveBeenSetBackPastIt() throws Exception {
+    node.publishTitle("film", 1);
+    ControlTable.Page backup = group.table.readAll();
+    new Catalogue(node.store, InstantSource.offset(InstantSource.system(), Duration.ofHours(1)))
+        .changeState(node.createGuard(), "film", WITHDRAWN);
+    loseWrites(server, backup, true);
+    group.writeValue(ColdStartDetector.START_KEY, Long.toString(System.currentTimeMillis()));
+
+    server.pollNode(node);
+
+    assertThat(node.catalogue.getUnavailableIds()).containsExactly(0);
+  }
+
+  @Test
+  void withdrawalThatARemovedKeySignedIsListed() throws Exception {
+    node.publishTitle("film", 1);
+    ControlTable.Page backup = group.table.readAll();
+    node.changeState("film", WITHDRAWN);
+    loseWrites(server, backup, true);
+
+    node.divergence.recordReport(
+        new DivergenceReport(server.id, List.copyOf(server.records.values())),
+        new DocumentSigner(KeyRing.generate(), "catalogue"));
+
+    assertThat(node.divergence.getReportState().withdrawnNames()).containsExactly("film");
+  }
+
+  @Test
+  @ExpectedFailure("runbook-4")
+  void nameWithSixteenLostWritesIsImported() throws Exception {
+    node.publishTitle("film", 1);
+    ControlTable.Page backup = group.table.readAll();
+    fillWriteIds("film");
+    loseWrites(server, backup, true);
+    server.pollNode(node);
+
+    assertThat(importAll().getFirst().conflicts()).isEmpty();
   }
 
   @Test
