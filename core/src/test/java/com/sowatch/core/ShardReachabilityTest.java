@@ -313,6 +313,24 @@ class ShardReachabilityTest {
     assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 0))).contains(peer.peerId);
   }
 
+  @Test
+  void failedPairOfADependentMappingOutlastsNewPortsButNotANewAddress() {
+    ScriptedClient peer = addPeer(0, DEPENDENT_MAPPING, 1);
+    ScriptedClient viewer = addViewer(0, OPEN);
+    assertThat(requestAssignment(viewer).sourceId()).isEqualTo(peer.peerId);
+    viewer.reportFailure(peer.peerId, FailureKind.NO_PATH, 0);
+
+    fixture.electLeader();
+    peer.setOriginPort(40_002);
+    fixture.advanceTime(200_000);
+    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 0))).containsExactly(server.peerId);
+
+    peer.moveTo(Role.VIEWER, 1);
+    peer.setOriginPort(40_002);
+    fixture.advanceTime(14_000);
+    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 0))).contains(peer.peerId);
+  }
+
   /** The second count is above the number of pairs that a source keeps. */
   @ParameterizedTest
   @ValueSource(ints = {13, 129})

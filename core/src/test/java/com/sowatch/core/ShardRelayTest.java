@@ -3,6 +3,7 @@ package com.sowatch.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Cadence;
@@ -366,6 +367,27 @@ class ShardRelayTest {
     assertThat(fixture.findSourceId(0, 75)).isEqualTo(relay.peerId);
 
     assertThat(requestAssignment(addViewer()).relay()).isNotNull();
+  }
+
+  @Test
+  void newLeaderWakesADormantHolderAndADormantRelay() {
+    ScriptedClient relay = addRelay(1, 1);
+    for (ScriptedClient peer : List.of(holder, relay)) {
+      fixture.sources.remove(peer);
+      peer.slotCount = 0;
+      peer.wakeShardId = 1;
+      peer.sendHeartbeat();
+    }
+    for (int i = 0; i < 2; i++) {
+      fixture.electLeader();
+      fixture.advanceTime(14_000);
+    }
+
+    assertThat(requestAssignment(addViewer()).sourceId()).isEqualTo(server.peerId);
+
+    assertThat(fixture.shard.takeWakeRequests())
+        .extracting(WakeRequest::peerId)
+        .containsExactlyInAnyOrder(holder.peerId, relay.peerId);
   }
 
   @Test

@@ -156,12 +156,4 @@ public final class FailedPairs {
   void forgetPairs(int source) {
     pairsBySource.set(source, null);
   }
-
-  /** Inherited failures may be those of an earlier mapping. */
-  void forgetPairsOfOtherOrigin(int source, long originKey) {
-    Pairs pairs = pairsBySource.get(source);
-    if (pairs != null && pairs.originKey != 0 && pairs.originKey != originKey) {
-      forgetPairs(source);
-    }
-  }
 }

@@ -255,14 +255,29 @@ public final class Paths {
   private void replaceOrigin(int member, Role role, Endpoint origin, long nowMs) {
     if (getOriginPort(member) != NO_ORIGIN) {
       rows.set(member, ORIGIN_CHANGED_MS, nowMs);
+    }
+    if (!hasSameMapping(member, origin, failedPairs.getOriginKey(member))) {
       failedPairs.forgetPairs(member);
     }
     rows.set(member, ORIGIN_HIGH, origin.addressHigh());
     rows.set(member, ORIGIN_LOW, origin.addressLow());
     rows.set(member, ORIGIN_PORT, origin.port());
-    failedPairs.forgetPairsOfOtherOrigin(member, computeOriginKey(member));
     var sender = new OriginSender(members.getPeerId(member), role, origin);
     rows.set(member, MAPPING_COOKIE, authenticator.computeCookie(sender));
+  }
+
+  /**
+   * Returns whether failures at the origin with {@code originKey} also hold for the new {@code
+   * origin}. A dependent mapping has another port for each destination, and so for each leader.
+   */
+  private boolean hasSameMapping(int member, Endpoint origin, long originKey) {
+    if (originKey == 0) {
+      return getOriginPort(member) == NO_ORIGIN;
+    }
+    long doubledPort = originKey - computeAddressKey(origin);
+    return getReportedClass(member) == Reachability.DEPENDENT_MAPPING
+        ? doubledPort >= 0 && doubledPort <= 2L * Character.MAX_VALUE
+        : doubledPort == 2L * origin.port();
   }
 
   private void addCount(int member, int change) {

@@ -13,7 +13,7 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.ViewerIds;
 import org.agrona.collections.LongArrayList;
 
-/** Each member's part in relayed paths. Of that, only a suspension is logged. */
+/** Each member's part in relayed paths. A suspension is logged, and a dormant peer's abilities. */
 public final class Relays {
   /** A circuit also fails by its source or by a pair, so only a run of failures means the relay. */
   private static final int MAX_FAILURE_COUNT = 4;
@@ -42,9 +42,16 @@ public final class Relays {
 
   public void updateMember(int member, Exchange exchange) {
     Connectivity connectivity = exchange.connectivity();
-    rows.set(member, CAN_DIAL, exchange.hasCapability(Capabilities.RELAYED_PATHS));
-    rows.set(member, SLOT_COUNT, connectivity == null ? 0 : connectivity.relaySlotCount());
-    hasSeenRelay |= getSlotCount(member) > 0;
+    setAbilities(
+        member,
+        exchange.hasCapability(Capabilities.RELAYED_PATHS),
+        connectivity == null ? 0 : connectivity.relaySlotCount());
+  }
+
+  public void setAbilities(int member, boolean canDial, int slotCount) {
+    rows.set(member, CAN_DIAL, canDial);
+    rows.set(member, SLOT_COUNT, slotCount);
+    hasSeenRelay |= slotCount > 0;
   }
 
   /** Returns whether any peer has offered to relay in this term. Until then, no search needs to. */

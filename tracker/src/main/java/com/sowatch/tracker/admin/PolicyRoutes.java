@@ -36,6 +36,8 @@ public final class PolicyRoutes {
   /** The whole policy is one value of the control table. */
   private static final int MAX_SET_SIZE = 20_000;
 
+  private static final String SUBJECT_PREFIX = "policy/";
+
   private final MapService maps;
   private final ControlStore store;
   private final Setting<ShardPolicy> policy;
@@ -87,6 +89,12 @@ public final class PolicyRoutes {
     }
   }
 
+  /** Throws 404 for an element of a set that would have no effect. */
+  @FunctionalInterface
+  private interface ElementCheck {
+    void checkElement(HttpCall call, String element) throws IOException, InterruptedException;
+  }
+
   public PolicyRoutes(ControlPlane control, MapService maps, FleetMonitor fleet) {
     this.fleet = fleet;
     this.maps = maps;
@@ -118,20 +126,34 @@ public final class PolicyRoutes {
         "peers/rollout_percent",
         call -> call.readJson(RolloutRequest.class).rolloutPercent);
     addSetRoutes(
-        http, "server-only-titles/{name}", "peers/server_only_titles", this::parseTitleName);
-    addSetRoutes(http, "excluded-sources/{id}", "excluded_source_ids", this::parseSourceId);
+        http,
+        "server-only-titles/{name}",
+        "peers/server_only_titles",
+        call -> catalogue.resolveName(call.getPathParameter("name")),
+        (_, name) -> checkTitleName(name));
+    addSetRoutes(
+        http,
+        "excluded-sources/{id}",
+        "excluded_source_ids",
+        PolicyRoutes::parseSourceId,
+        this::checkSourceId);
     addWithdrawalRoute(http, "PUT", TitleRecord.State.WITHDRAWN);
     addWithdrawalRoute(http, "DELETE", TitleRecord.State.AVAILABLE);
     addSetRoutes(
         http,
         "server-only-isps/{name}",
         "server_only_isps",
-        call -> parseMapName(call, "ISP", Topology::getIspName, ShardPolicy::serverOnlyIsps));
+        call -> call.getPathParameter("name"),
+        (call, name) ->
+            checkMapName(call, name, "ISP", Topology::getIspName, ShardPolicy::serverOnlyIsps));
     addSetRoutes(
         http,
         "drained-groups/{name}",
         "drained_group_names",
-        call -> parseMapName(call, "PID", Topology::getGroupName, ShardPolicy::drainedGroupNames));
+        call -> call.getPathParameter("name"),
+        (call, name) ->
+            checkMapName(
+                call, name, "PID", Topology::getGroupName, ShardPolicy::drainedGroupNames));
   }
 
   private void addValueRoute(
@@ -168,7 +190,11 @@ public final class PolicyRoutes {
   }
 
   private void addSetRoutes(
-      HttpService http, String pattern, String field, Routes.JsonHandler elementParser) {
+      HttpService http,
+      String pattern,
+      String field,
+      Function<HttpCall, String> elementParser,
+      ElementCheck check) {
     for (String method : List.of("PUT", "DELETE")) {
       addWriteRoute(
           http,
@@ -176,12 +202,19 @@ public final class PolicyRoutes {
           "/v1/policy/" + pattern,
           store,
           (call, guard) -> {
-            JsonNode element = Json.MAPPER.valueToTree(elementParser.computeBody(call));
+            String text = elementParser.apply(call);
+            String subject = field + "/" + text;
+            try {
+              check.checkElement(call, text);
+            } catch (HttpError e) {
+              // The element may be unknown only since an earlier attempt of this request.
+              if (e.getStatus() != 404 || !policy.hasCommitted(guard, SUBJECT_PREFIX + subject)) {
+                throw e;
+              }
+            }
+            JsonNode element = Json.MAPPER.valueToTree(text);
             return updateField(
-                guard,
-                field + "/" + element.asString(),
-                field,
-                old -> changeSet(field, old, element, method.equals("PUT")));
+                guard, subject, field, old -> changeSet(field, old, element, method.equals("PUT")));
           });
     }
   }
@@ -193,7 +226,7 @@ public final class PolicyRoutes {
     return describePolicy(
         policy.updateValue(
             guard,
-            "policy/" + subject,
+            SUBJECT_PREFIX + subject,
             old -> {
               ObjectNode tree = Json.MAPPER.valueToTree(old);
               JsonPointer path = JsonPointer.compile("/" + field);
@@ -221,10 +254,15 @@ public final class PolicyRoutes {
     return elements;
   }
 
+  private static String parseSourceId(HttpCall call) {
+    return Long.toString(
+        Routes.parseNumber("id", call.getPathParameter("id"), Long.MIN_VALUE, Long.MAX_VALUE));
+  }
+
   /** A mistyped or rounded id would silently have no effect. */
-  private String parseSourceId(HttpCall call) throws HttpError, InterruptedException {
+  private void checkSourceId(HttpCall call, String text) throws HttpError, InterruptedException {
     call.checkQueryNames(List.of("force"));
-    long id = Routes.parseNumber("id", call.getPathParameter("id"), Long.MIN_VALUE, Long.MAX_VALUE);
+    long id = Long.parseLong(text);
     if (!Routes.parseFlag(call, "force")
         && !readLatestPolicy().excludedSourceIds().contains(id)
         && !fleet.isKnownSource(id)) {
@@ -236,17 +274,14 @@ public final class PolicyRoutes {
                   ? "; for one that is offline, pass --force or force=true"
                   : ", and it is not excluded"));
     }
-    return Long.toString(id);
   }
 
   /** A mistyped name would silently have no effect. */
-  private String parseTitleName(HttpCall call) throws HttpError, InterruptedException {
+  private void checkTitleName(String name) throws HttpError, InterruptedException {
     Set<String> names = readLatestPolicy().peers().serverOnlyTitles();
-    String name = catalogue.resolveName(call.getPathParameter("name"));
     if (!names.contains(name) && catalogue.listRecords(name).isEmpty()) {
       throw Routes.describeUnknownTitle(name);
     }
-    return name;
   }
 
   /** The local copy may lack what was just added through another tracker. */
@@ -256,26 +291,25 @@ public final class PolicyRoutes {
   }
 
   /** A mistyped name would silently have no effect. One that has left the map can be removed. */
-  private String parseMapName(
+  private void checkMapName(
       HttpCall call,
+      String name,
       String kind,
       BiFunction<Topology, Integer, String> names,
       Function<ShardPolicy, Set<String>> set)
       throws IOException, InterruptedException {
-    String name = call.getPathParameter("name");
     Predicate<Topology> hasName =
         map ->
             IntStream.range(0, map.getGroupCount())
                 .anyMatch(group -> names.apply(map, group).equals(name));
     if (hasName.test(maps.getTopology())
         || (call.getMethod().equals("DELETE") && set.apply(readLatestPolicy()).contains(name))) {
-      return name;
+      return;
     }
     Topology map = maps.readCommittedTopology();
     if (!hasName.test(map)) {
       throw new HttpError(
           404, "map version %d has no %s named \"%s\"".formatted(map.getVersion(), kind, name));
     }
-    return name;
   }
 }

@@ -55,6 +55,13 @@ public final class Setting<T> {
         draft -> applyChange(draft, draft.claimSubject(guard, subject) ? change : value -> value));
   }
 
+  /**
+   * Returns whether an earlier attempt of the request has committed its change of {@code subject}.
+   */
+  public boolean hasCommitted(WriteGuard guard, String subject) throws InterruptedException {
+    return store.runTransaction(draft -> guard.hasClaimed(draft, subject));
+  }
+
   T applyChange(ControlStore.Draft draft, UnaryOperator<T> change) {
     T oldValue = parseValue(draft.getValue(key));
     T newValue = change.apply(oldValue);
