@@ -15,7 +15,12 @@ export interface Descriptor {
   join_delay_ms?: number;
   state_version?: Long;
   tree?: { digest: string; header_bytes: number };
-  origins?: { urls: string[]; signature_tag: string; metadata_url: string };
+  origins?: {
+    urls: string[];
+    allowed_hosts: string[];
+    signature_tag: string;
+    metadata_url: string;
+  };
 }
 
 export interface WebSettings {

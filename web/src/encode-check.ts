@@ -14,7 +14,6 @@ export class EncodeCheck {
   private bypassedUrls: Set<string> | undefined;
 
   private readonly matchedTracks = new Set<number>();
-  private hasDelivered = false;
   private mismatch: SowatchError | undefined;
 
   constructor(private readonly urls: TitleUrls) {}
@@ -29,10 +28,11 @@ export class EncodeCheck {
   }
 
   recordBypass(url: URL): void {
-    if (!this.hasDelivered) {
-      this.bypassedUrls ??= this.urls.isEntry(url) ? new Set() : undefined;
-      this.bypassedUrls?.add(url.href);
+    if (this.urls.isEntry(url)) {
+      this.bypassedUrls = new Set();
+      this.matchedTracks.clear();
     }
+    this.bypassedUrls?.add(url.href);
   }
 
   /** Throws if the player's playlists differ from the title's, or cannot be compared. */
@@ -65,7 +65,6 @@ export class EncodeCheck {
         this.matchedTracks.add(track);
       }
     }
-    this.hasDelivered = true;
   }
 
   private async compareBytes(

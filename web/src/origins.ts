@@ -2,6 +2,7 @@ import type { Download } from "./download.js";
 import { convertError } from "./errors.js";
 import type { Grant } from "./grant.js";
 import type { Manifest } from "./manifest.js";
+import type { OriginFetcher } from "./origin-fetcher.js";
 import { fetchBytes, formatRange, readBody, UNCACHED_REQUEST, type Servers } from "./servers.js";
 import { encodePath, hasEqualPath } from "./title-urls.js";
 
@@ -28,6 +29,7 @@ export class Origins {
     private readonly grant: Grant,
     private readonly manifest: Manifest,
     private readonly servers: Servers,
+    private readonly fetcher: OriginFetcher,
     private readonly pageUrl: string | undefined,
   ) {}
 
@@ -46,7 +48,8 @@ export class Origins {
     if (!this.hasSignatures()) {
       await update;
     }
-    if (!this.hasSignatures()) {
+    const access = this.grant.descriptor.origins;
+    if (!access || !this.hasSignatures()) {
       return;
     }
     const parts = this.manifest.listFiles(start, end).map((file) => {
@@ -55,7 +58,11 @@ export class Origins {
       const isWholeFile = length === file.head.length + file.tailLength;
       const headers = formatRange(file.head.length + position - file.tailOffset, length);
       const url = this.locateFile(originIndex, file.path);
-      const response = fetch(url, isWholeFile ? request : { ...request, headers });
+      const response = this.fetcher.fetchFile(
+        url,
+        isWholeFile ? request : { ...request, headers },
+        access,
+      );
       response.catch(() => download.fail());
       return { position, length, expectedStatus: isWholeFile ? 200 : 206, response };
     });

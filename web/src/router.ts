@@ -5,11 +5,13 @@ export class Router {
   /** The latest attachment comes first. */
   viewers: Viewer[] = [];
 
-  /** `viewer` replaces an earlier instance with the same URL. */
+  /** In a router that several players share, instances with the same URL do not replace each other. */
+  constructor(private readonly isShared = false) {}
+
   addViewer(viewer: Viewer): void {
-    const isKept = (earlier: Viewer) =>
-      earlier.state !== "closed" && earlier.urls.entryUrl !== viewer.urls.entryUrl;
-    this.viewers = [viewer, ...this.viewers.filter(isKept)];
+    const isKept = ({ state, urls }: Viewer) =>
+      state !== "closed" && (this.isShared || urls.entryUrl !== viewer.urls.entryUrl);
+    this.viewers = [viewer, ...this.viewers.filter((each) => each !== viewer && isKept(each))];
   }
 
   /**

@@ -11,6 +11,7 @@ import type { Grant } from "./grant.js";
 import { Manifest } from "./manifest.js";
 import { PieceMemory } from "./memory.js";
 import type { Settings } from "./options.js";
+import { OriginFetcher } from "./origin-fetcher.js";
 import { Origins } from "./origins.js";
 import type { Profile } from "./profile.js";
 import { TitleReader } from "./reader.js";
@@ -65,7 +66,8 @@ export class Session {
     const tree = new Tree(servers, manifest, treeHeader, () => this.transfers.checkDownloads());
     const memory = new PieceMemory(manifest, tree);
     const cache = new PieceCache(grant.descriptor.title.id, manifest, memory, profile, driver);
-    const origins = new Origins(grant, manifest, servers, settings.url);
+    const fetcher = new OriginFetcher(lifetime.signal);
+    const origins = new Origins(grant, manifest, servers, fetcher, settings.url);
     const transferParts = {
       manifest,
       tree,

@@ -49,7 +49,7 @@ export function attachShaka(viewer: Viewer, player: ShakaPlayer, shaka: ShakaLib
  * the page's own filters may change the URL or remove other filters.
  */
 function interceptRequests(shaka: ShakaLibrary): Router {
-  const sharedRouter = new Router();
+  const sharedRouter = new Router(true);
   const { NetworkingEngine } = shaka.net;
   const prototype = NetworkingEngine.prototype as { request: SendRequest };
   const sendRequest = prototype.request;

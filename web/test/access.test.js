@@ -19,12 +19,16 @@ const PROBE_SECONDS = 50;
 
 before(async () => {
   const settings = { seconds: 20, kilobitsPerSecond: 200 };
-  await testbed.start(() =>
-    ["film", "undone", "stale", "server-only", "deleted"].map((title, seed) =>
+  await testbed.start(() => [
+    ...["film", "undone", "server-only", "deleted"].map((title, seed) =>
       encodeTitle(locateTitle(title), { ...settings, seed }),
     ),
-  );
-  await publish("--each", locateTitle(""));
+    encodeTitle(testbed.locateOrigin("stale"), { ...settings, seed: 10 }),
+  ]);
+  await Promise.all([
+    publish("--each", locateTitle("")),
+    publish(formatOriginUrl("stale"), "--name", "stale"),
+  ]);
   await testbed.cluster.runCommand("policy", "withdraw-title", "undone");
   await testbed.cluster.runCommand("policy", "withdraw-title", "undone", "--undo");
 });
@@ -94,8 +98,10 @@ describe("the grant", { concurrency: TEST_CONCURRENCY }, () => {
 
   it("of a stale service does not end a tracker's refusal, even on a new page", async (test) => {
     const { account, tab, options } = await playThroughProxy(test, "stale");
-    const staleGrant = { status: 200, headers: STALE_HEADERS, json: account.descriptor };
-    account.findAnswer = (resource) => (resource === "descriptor" ? staleGrant : undefined);
+    account.findAnswer = (resource) =>
+      ["descriptor", "manifest"].includes(resource)
+        ? { ...account.answersByResource[resource], headers: STALE_HEADERS }
+        : undefined;
     await testbed.cluster.runCommand("policy", "withdraw-title", "stale");
     await tab.waitForState("refused");
     const retryUntil = (description, isMet) =>

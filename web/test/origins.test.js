@@ -3,8 +3,9 @@ import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 import { AccountProxy } from "./support/account-proxy.js";
-import { waitUntil } from "./support/browsers.js";
+import { launchFirefox, waitUntil } from "./support/browsers.js";
 import { encodeTitle } from "./support/cluster.js";
+import { startSite } from "./support/site.js";
 import { TEST_CONCURRENCY, Testbed } from "./support/testbed.js";
 
 const testbed = new Testbed();
@@ -29,17 +30,38 @@ const FAULTS_BY_TITLE = {
   },
 };
 
-const TITLES = [...Object.keys(FAULTS_BY_TITLE), "fallback", "cached", "refusing", "signed"];
+const TITLES = [
+  ...Object.keys(FAULTS_BY_TITLE),
+  "fallback",
+  "cached",
+  "refusing",
+  "signed",
+  "moved",
+  "private",
+];
+
+/** Other sites with the title "moved". Every title was published with `--allow-host` for the first. */
+let allowedSite, forbiddenSite;
 
 before(async () => {
   const settings = { seconds: 120, kilobitsPerSecond: 200 };
   await testbed.start(() =>
     TITLES.map((title, seed) => encodeTitle(locateOrigin(title), { ...settings, seed })),
   );
-  await Promise.all(TITLES.map((title) => publish(formatOriginUrl(title), "--name", title)));
+  allowedSite = await startSite({ moved: locateOrigin("moved") });
+  forbiddenSite = await startSite({ moved: locateOrigin("moved") });
+  const { host, port } = new URL(allowedSite.url);
+  const options = ["--allow-host", host, "--allow-host", `cdn.example:${port}`];
+  await Promise.all(
+    TITLES.map((title) => publish(formatOriginUrl(title), "--name", title, ...options)),
+  );
 });
 
-after(testbed.stop);
+after(async () => {
+  allowedSite?.stop();
+  forbiddenSite?.stop();
+  await testbed.stop();
+});
 
 /** `handleRequest` answers the requests whose URL contains `text`. Without it, the origin is intact. */
 function setFault(title, text, handleRequest) {
@@ -53,8 +75,8 @@ function addSecondCdn(title) {
   return formatOriginUrl(`second-${title}`);
 }
 
-async function openTitle(test, options) {
-  const tab = await openTab(test);
+async function openTitle(test, options, context) {
+  const tab = await openTab(test, context);
   await startSowatch(tab, { sharing: "off", ...options });
   await tab.waitForState("active");
   return tab;
@@ -137,6 +159,51 @@ describe("an origin", { concurrency: TEST_CONCURRENCY }, () => {
     await tab.seek(110);
 
     await tab.waitForState("bypassed");
+  });
+
+  it("may redirect only to the title's hosts", async (test) => {
+    const firefox = await launchFirefox();
+    test.after(() => firefox.close());
+    const redirectTo = ({ url }) =>
+      setFault("moved", ".ts", (response, request) =>
+        response.writeHead(302, { Location: url + request.url }).end(),
+      );
+
+    for (const context of [undefined, firefox]) {
+      redirectTo(allowedSite);
+      const tab = await openTitle(test, { title: "moved" }, context);
+      await tab.playWithHls(HLS_OPTIONS);
+      await tab.checkPlayback(locateOrigin("moved"));
+
+      redirectTo(forbiddenSite);
+      await tab.seek(110);
+
+      await tab.waitFor(
+        "a failure or a redirected request",
+        ({ listEvents }) =>
+          forbiddenSite.requestedPaths.length > 0 ||
+          listEvents("transfer").some(({ outcome }) => outcome === "failed"),
+      );
+      assert.deepEqual(forbiddenSite.requestedPaths, []);
+      await tab.page.close();
+    }
+  });
+
+  // An expected failure: see journal/bugs/browser-redirects.md.
+  it("still redirects to an allowed name that has a private address", async (test) => {
+    // It resolves every name to 127.0.0.1.
+    const firefox = await launchFirefox();
+    test.after(() => firefox.close());
+    const target = `http://cdn.example:${new URL(allowedSite.url).port}/private/`;
+    setFault("private", ".ts", (response) => response.writeHead(302, { Location: target }).end());
+    const tab = await openTitle(test, { title: "private" }, firefox);
+
+    await tab.playWithHls(HLS_OPTIONS);
+
+    await tab.waitFor("a failure", ({ listEvents }) =>
+      listEvents("transfer").some(({ outcome }) => outcome === "failed"),
+    );
+    assert.ok(allowedSite.requestedPaths.includes("/private/"), "browser-redirects is fixed");
   });
 
   it("gets the earlier signatures while no others arrive", async (test) => {

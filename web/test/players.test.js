@@ -16,7 +16,7 @@ const formatPrerollTags = (assetUrl) =>
   `CUE="PRE",X-ASSET-URI="${assetUrl}"\n`;
 
 before(async () => {
-  const settings = { seconds: 60, kilobitsPerSecond: 200 };
+  const settings = { seconds: 180, kilobitsPerSecond: 200 };
   const encode = (title, seed, options) =>
     encodeTitle(locateTitle(title), { ...settings, seed, options: options?.split(" ") });
   const encodeWithKey = async () => {
@@ -244,12 +244,37 @@ describe("a player", { concurrency: TEST_CONCURRENCY }, () => {
 
       endOutage();
       await tab.waitFor("the join", ({ listEvents }) => listEvents("join").length > 0);
-      await tab.seek(50);
+      await tab.seek(170);
 
       await tab.checkPlayback(locateTitle(directory));
       assert.equal((await tab.readRecord()).state, state);
     });
   }
+
+  it("is bypassed after it has loaded another encode's playlist from url again", async (test) => {
+    const account = new AccountProxy(testbed);
+    const tab = await openTab(test);
+    const url = formatOriginUrl("second");
+    await startSowatch(tab, { title: "first", url, accountUrl: account.url, sharing: "off" });
+    await tab.waitForState("active");
+    await tab.playWithHls({ maxMaxBufferLength: 8 });
+    await tab.checkPlayback(locateTitle("first"));
+    let endOutage;
+    const outage = new Promise((resolve) => (endOutage = resolve));
+    account.findAnswer = () => outage;
+    await tab.page.evaluate(() => window.hls.stopLoad());
+    await tab.simulateSleep();
+    await tab.page.evaluate(() => window.hls.loadSource(`${window.sowatch.url}?again`));
+    await tab.waitForState("bypassed");
+    await tab.page.evaluate(() => window.clearLoads());
+    await tab.waitFor("a segment from url", ({ loads }) => loads.length > 0);
+
+    endOutage();
+    await tab.waitFor("the join", ({ listEvents }) => listEvents("join").length > 1);
+    await tab.seek(170);
+
+    await tab.checkPlayback(locateTitle("second"));
+  });
 
   it("names its error on the page of cluster up", async (test) => {
     const { page } = await openTab(test);

@@ -8,8 +8,8 @@ export class AccountProxy {
   /** The latest segment of each answered request's path, such as `descriptor`. */
   resources = [];
 
-  /** The latest descriptor of the service. */
-  descriptor;
+  /** The latest successful answer for each resource. */
+  answersByResource = {};
 
   /** May return `{ status, headers, json }` to answer in place of the service. */
   findAnswer = () => undefined;
@@ -24,6 +24,9 @@ export class AccountProxy {
       const url = new URL(request.url.slice(name.length + 1), cluster.accountUrl);
       const resource = url.pathname.split("/").pop();
       const answer = (await this.findAnswer(resource, url)) ?? (await this.forward(request, url));
+      if (answer.status === 200) {
+        this.answersByResource[resource] = answer;
+      }
       response.writeHead(answer.status, answer.headers);
       response.end(answer.bytes ?? JSON.stringify(answer.json ?? {}));
       this.resources.push(resource);
@@ -43,8 +46,7 @@ export class AccountProxy {
       return { status, json: { ...(await response.json()), descriptor: undefined } };
     }
     if (isSuccess && url.pathname === "/v1/descriptor") {
-      this.descriptor = await response.json();
-      return { status, json: this.changeDescriptor(this.descriptor) };
+      return { status, json: this.changeDescriptor(await response.json()) };
     }
     return { status, bytes: Buffer.from(await response.arrayBuffer()) };
   }
