@@ -89,25 +89,33 @@ final class LocationWarmer {
     long nowMs = clockMs.getAsLong();
     Map<TitleSelector, Long> missing = new HashMap<>();
     Map<TitleSelector, Long> stale = new HashMap<>();
+    // A server may be about to report a title that has only origins so far. The newest goes first.
+    Map<TitleSelector, Long> withoutServers = new HashMap<>();
     for (TitleSelector title : titles) {
       Attempt attempt = attempts.getOrDefault(title, NO_ATTEMPT);
       boolean isCached = cache.isCached(title);
-      // A server may be about to report a title that has only origins so far.
-      int intervalMs =
-          isCached && attempt.hasServers() ? MIN_REFRESH_AGE_MS : attempt.retryIntervalMs();
-      if (nowMs >= attempt.timeMs() + intervalMs) {
-        (isCached ? stale : missing).put(title, attempt.timeMs());
+      long ageMs = attempt.equals(NO_ATTEMPT) ? Long.MAX_VALUE : nowMs - attempt.timeMs();
+      if (!isCached) {
+        if (ageMs >= attempt.retryIntervalMs()) {
+          missing.put(title, attempt.timeMs());
+        }
+      } else if (ageMs >= MIN_REFRESH_AGE_MS) {
+        stale.put(title, attempt.timeMs());
+      } else if (!attempt.hasServers() && ageMs >= attempt.retryIntervalMs()) {
+        withoutServers.put(title, ageMs);
       }
     }
-    return Stream.concat(
-            selectOldest(missing, MAX_MISS_COUNT_PER_ROUND),
-            selectOldest(stale, MAX_REFRESH_COUNT_PER_ROUND))
+    return Stream.of(
+            selectLowest(missing, MAX_MISS_COUNT_PER_ROUND),
+            selectLowest(withoutServers, MAX_REFRESH_COUNT_PER_ROUND),
+            selectLowest(stale, MAX_REFRESH_COUNT_PER_ROUND))
+        .flatMap(selected -> selected)
         .toList();
   }
 
-  private static Stream<TitleSelector> selectOldest(
-      Map<TitleSelector, Long> attemptTimesMs, int maxCount) {
-    return attemptTimesMs.entrySet().stream()
+  private static Stream<TitleSelector> selectLowest(
+      Map<TitleSelector, Long> timesMs, int maxCount) {
+    return timesMs.entrySet().stream()
         .sorted(Map.Entry.comparingByValue())
         .limit(maxCount)
         .map(Map.Entry::getKey);

@@ -94,6 +94,26 @@ class OriginLocationTest {
   }
 
   @Test
+  void serverThatCopiesANewTitleIsCachedWithinSeconds() {
+    tracker.unreportedIds.add(1);
+    tracker.origins.put(tracker.addTitle(1, "new"), FIRST);
+    var title = new TitleSelector("new", 1);
+    catalogue.startPolling(MockTracker.TIMEOUT);
+    await().atMost(MockTracker.TIMEOUT).until(() -> cache.isCached(title));
+
+    tracker.unreportedIds.clear();
+
+    long endMs = nowMs.get() + 19_000; // Before the regular refresh.
+    await()
+        .atMost(MockTracker.TIMEOUT)
+        .pollInterval(Duration.ofMillis(500))
+        .until(() -> {
+          nowMs.set(Math.min(endMs, nowMs.get() + 500));
+          return !cache.findCachedLocation(title).servers().isEmpty();
+        });
+  }
+
+  @Test
   void formerServerReturnsAfterAnUndo() throws Exception {
     tracker.unreportedIds.add(0);
     cache.evictTitle(FILM);
