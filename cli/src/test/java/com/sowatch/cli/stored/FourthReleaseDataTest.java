@@ -20,6 +20,8 @@ import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.content.TreeHeader;
 import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.protocol.io.Json;
+import com.sowatch.server.catalogue.CatalogueFile;
+import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.source.runtime.CloseStack;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -109,6 +111,25 @@ class FourthReleaseDataTest {
     assertThat(cluster.runner.tryCommand("policy", "withdraw-title", "late", "--wait=60"))
         .matches(result -> result.status() == 0 && !result.errors().contains("server-1"));
     assertThat(cluster.client.getStatus().catalogue().divergedTitleNames()).isEmpty();
+    // That release's followers stored no origins.
+    ReleasedData.extractArchive(ReleasedData.FOURTH_ARCHIVE, directory.resolve("second"));
+    Path file = directory.resolve("second/account-state/.catalogue-127.0.0.1-9420.gz");
+    String clusterId = cluster.client.getStatus().clusterId();
+    assertThat(CatalogueFile.readRecords(file, clusterId)).allMatch(each -> each.origins() == null);
+    try (var follower = new CatalogueFollower(cluster.client, "upgraded", file)) {
+      follower.startPolling(TIMEOUT);
+      await()
+          .atMost(TIMEOUT)
+          .until(() ->
+              follower
+                      .getEffectiveRecords()
+                      .findOriginRecord(follower.getCopy().findFollowedRecord(4).entry())
+                  != null);
+    }
+    assertThat(CatalogueFile.readRecords(file, clusterId))
+        .filteredOn(each -> each.origins() != null)
+        .extracting(each -> each.record().entry().name())
+        .containsAll(BACKED_UP_ORIGIN_TITLES);
   }
 
   @Test
