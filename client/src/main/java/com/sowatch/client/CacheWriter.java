@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,9 @@ final class CacheWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheWriter.class);
   private static final int LIMIT_STEP_DIVISOR = 64;
 
+  /** No reader waits longer for a write, since the disk may hang. */
+  private static final int WRITE_TIMEOUT_MS = 3_000;
+
   private final PieceCache cache;
   private final Runnable stateRestorer;
   private final PieceInventory inventory;
@@ -44,6 +48,10 @@ final class CacheWriter {
   private final List<PieceId> pendingPieces = new ArrayList<>();
 
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
+
+  /** The latest write that has timed out. No piece is written until it ends. */
+  private volatile CompletableFuture<?> overdueTask = lastTask;
+
   private long limitBytes;
   private long diskBytes = Long.MAX_VALUE;
   private int playedPieceBytes = 1;
@@ -67,6 +75,28 @@ final class CacheWriter {
   /** Stores {@code bytes} if they are the piece. Then call {@link #endStore}. */
   CompletableFuture<Result> verifyAndStore(PieceId id, Manifest manifest, byte[] bytes) {
     pendingPieces.add(id);
+    long knownDiskBytes = diskBytes;
+    Supplier<Result> verifier =
+        () -> new Result(manifest.matchesPiece(id.piece(), ByteBuffer.wrap(bytes)), false, List.of(), knownDiskBytes);
+    if (!overdueTask.isDone()) {
+      return CompletableFuture.supplyAsync(verifier);
+    }
+    return limitWait(submitStore(id, manifest, bytes), verifier);
+  }
+
+  /** Returns the result of {@code task}, or that of {@code fallback} if it fails or times out. */
+  private <T> CompletableFuture<T> limitWait(CompletableFuture<T> task, Supplier<T> fallback) {
+    return task.copy()
+        .orTimeout(WRITE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .exceptionallyAsync(error -> {
+          overdueTask = task;
+          logWriteFailure(
+              task.isDone() ? error.toString() : "a write took over " + WRITE_TIMEOUT_MS + " ms");
+          return fallback.get();
+        });
+  }
+
+  private CompletableFuture<Result> submitStore(PieceId id, Manifest manifest, byte[] bytes) {
     return submitTask(() -> {
       boolean isVerified = manifest.matchesPiece(id.piece(), ByteBuffer.wrap(bytes));
       boolean isStored = false;
@@ -159,7 +189,7 @@ final class CacheWriter {
   /** Also deletes the earlier manifests that have got no piece. */
   CompletableFuture<Manifest> replaceManifest(int titleId, Manifest manifest) {
     prepareTitle(titleId, manifest);
-    return submitTask(() -> {
+    CompletableFuture<Manifest> task = submitTask(() -> {
       cache.deleteEmptyTitles();
       try {
         cache.storeManifest(titleId, manifest);
@@ -168,6 +198,7 @@ final class CacheWriter {
       }
       return manifest;
     });
+    return limitWait(task, () -> manifest);
   }
 
   /** Evicts other content that is cached under {@code titleId}. Call before storing a piece. */

@@ -14,6 +14,9 @@ final class PartialPiece {
   private final byte[][] blocks;
   private final BitSet verifiedBlocks = new BitSet();
 
+  /** The agent and the listener have counted the complete piece. */
+  boolean isAccepted;
+
   PartialPiece(BlockHashes hashes, int length) {
     this.hashes = hashes;
     this.length = length;

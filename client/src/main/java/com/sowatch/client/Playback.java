@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /**
  * The open title's state on the event loop: its readers and its verified blocks. It fetches the
@@ -44,11 +45,13 @@ final class Playback implements BlockCache.Host {
   private final PieceTransfers transfers;
   private final CacheWriter cacheWriter;
   private final PieceInventory inventory;
+  private final IntConsumer acceptanceListener;
   private final Set<Integer> storingPieces = new HashSet<>();
   private final long startMs;
   private final long initialTransferCount;
   private boolean isClosed;
 
+  /** {@code acceptanceListener} gets the pieces that were completed by cancelled transfers. */
   Playback(
       OpenTitle title,
       ViewerAgent agent,
@@ -57,6 +60,7 @@ final class Playback implements BlockCache.Host {
       PieceTransfers transfers,
       CacheWriter cacheWriter,
       PieceInventory inventory,
+      IntConsumer acceptanceListener,
       long nowMs) {
     this.title = title;
     this.agent = agent;
@@ -65,6 +69,7 @@ final class Playback implements BlockCache.Host {
     this.transfers = transfers;
     this.cacheWriter = cacheWriter;
     this.inventory = inventory;
+    this.acceptanceListener = acceptanceListener;
     metadata = title.getMetadata();
     startMs = nowMs;
     initialTransferCount = transfers.getStartedCount();
@@ -113,12 +118,25 @@ final class Playback implements BlockCache.Host {
     for (int piece : blocks.listPieces(PartialPiece::isComplete)) {
       if (!isTransferring(piece) && storingPieces.add(piece)) {
         var id = new PieceId(title.getTitle().id(), piece);
-        byte[] bytes = Objects.requireNonNull(blocks.findPiece(piece)).joinAllBlocks();
+        PartialPiece complete = Objects.requireNonNull(blocks.findPiece(piece));
+        byte[] bytes = complete.joinAllBlocks();
         var unused =
             cacheWriter
                 .verifyAndStore(id, manifest, bytes)
-                .thenAccept(result -> driver.postEvent(ignored -> finishStore(id, bytes, result)));
+                .thenAccept(result -> driver.postEvent(ignored -> finishStore(id, bytes, complete.isAccepted, result)));
       }
+    }
+  }
+
+  /** The agent has accepted the piece that {@code transfer} has completed. */
+  void recordAcceptance(Transfer transfer) {
+    PieceTransfers.Fetch fetch = PieceTransfers.getFetch(transfer);
+    PartialPiece complete = blocks.findPiece(transfer.getPiece());
+    if (complete != null) {
+      complete.isAccepted = true;
+    }
+    if (fetch.wasStoreTried) {
+      reads.onPieceAccepted(transfer.getPiece(), fetch.getVerifiedBytes(), fetch.isPieceStored);
     }
   }
 
@@ -151,11 +169,15 @@ final class Playback implements BlockCache.Host {
     reads.close(nowMs);
   }
 
-  private void finishStore(PieceId id, byte[] bytes, CacheWriter.Result result) {
+  private void finishStore(PieceId id, byte[] bytes, boolean wasAccepted, CacheWriter.Result result) {
     storingPieces.remove(id.piece());
     blocks.removePiece(id.piece());
     cacheWriter.applyResult(result);
     if (!isClosed && result.isVerified()) {
+      if (!wasAccepted) {
+        agent.countPiece();
+        acceptanceListener.accept(id.piece());
+      }
       reads.onPieceAccepted(id.piece(), bytes, result.isStored());
       if (result.isStored()) {
         inventory.addPieces(id.titleId(), id.piece(), id.piece() + 1);

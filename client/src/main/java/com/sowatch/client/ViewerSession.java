@@ -128,6 +128,8 @@ final class ViewerSession
     driver = new AgentDriver(eventLoop, this::pollAgent);
     cacheWriter =
         new CacheWriter(cache, state::restoreFiles, inventory, options.cacheBytes, diskExecutor);
+    // The agent replaces this listener at the first title.
+    inventory.setListener(this::onPieceEvicted);
     downloader = new Downloader(eventLoop, options.localAddress);
     metadataProvider =
         new MetadataProvider(
@@ -212,7 +214,7 @@ final class ViewerSession
       firstTitleSequence = highestSentSequence + 1;
       cacheWriter.preparePlayback(descriptor.title(), descriptor.manifestDigest());
       playing =
-          new Playback(title, agent, driver, eventLoop, transfers, cacheWriter, inventory, nowMs);
+          new Playback(title, agent, driver, eventLoop, transfers, cacheWriter, inventory, piece -> reportPiece(descriptor.title().id(), piece, false), nowMs);
     });
   }
 
@@ -472,15 +474,14 @@ final class ViewerSession
 
   @Override
   public void onPieceAccepted(Transfer transfer, boolean isLate) {
-    uploader.onPieceAccepted();
     options.interceptor.onPieceAccepted(transfer);
-    listener.onPieceAccepted(transfer.getTitle().id(), transfer.getPiece(), isLate);
-    PieceTransfers.Fetch fetch = PieceTransfers.getFetch(transfer);
-    if (fetch.wasStoreTried) {
-      Objects.requireNonNull(playing)
-          .reads
-          .onPieceAccepted(transfer.getPiece(), fetch.getVerifiedBytes(), fetch.isPieceStored);
-    }
+    reportPiece(transfer.getTitle().id(), transfer.getPiece(), isLate);
+    Objects.requireNonNull(playing).recordAcceptance(transfer);
+  }
+
+  private void reportPiece(int titleId, int piece, boolean isLate) {
+    uploader.onPieceAccepted();
+    listener.onPieceAccepted(titleId, piece, isLate);
   }
 
   @Override

@@ -124,11 +124,11 @@ abstract class JobQueue {
   /** A transfer has completed at the rates of {@code sample}. */
   void recordSample(LinkEstimator.Sample sample, long nowMs) {}
 
-  /** Returns whether transfers like {@code sample} are on time, yet too slow for playback. */
-  final boolean isBelowBitrate(LinkEstimator.Sample sample) {
+  /** Returns whether transfers of {@code byteCount} at these rates are on time, yet too slow. */
+  final boolean isBelowBitrate(LinkEstimator.Sample sample, int byteCount) {
     return sample.totalBytesPerMs() < getPlaybackBytesPerMs()
         && !link.isSlotRate(sample.bytesPerMs())
-        && sample.bytesPerMs() * Timing.PIECE_DEADLINE_MS > title.pieceBytes();
+        && sample.bytesPerMs() * Timing.PIECE_DEADLINE_MS > byteCount;
   }
 
   double getPlaybackBytesPerMs() {

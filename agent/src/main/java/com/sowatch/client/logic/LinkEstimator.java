@@ -197,11 +197,15 @@ final class LinkEstimator {
 
   /** As {@link #recordSample}, for a few blocks, whose time may be mostly that of round trips. */
   void recordShortSample(Sample sample, long durationMs) {
-    if (durationMs >= Math.max(MIN_SAMPLE_MS, MIN_SAMPLE_ROUND_TRIP_COUNT * getTrackerRoundTripMs())
+    if (hasLeftSlowStart(durationMs)
         || (sample.totalBytesPerMs() > totalBytesPerMs
             && (isMeasured() || isSlotRate(sample.totalBytesPerMs())))) {
       recordSample(sample);
     }
+  }
+
+  boolean hasLeftSlowStart(long durationMs) {
+    return durationMs >= Math.max(MIN_SAMPLE_MS, MIN_SAMPLE_ROUND_TRIP_COUNT * getTrackerRoundTripMs());
   }
 
   /** Returns what the link is known to carry. Sources at the slot rate hide any more. */

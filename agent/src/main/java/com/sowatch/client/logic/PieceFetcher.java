@@ -170,6 +170,10 @@ public final class PieceFetcher extends Fetcher {
     getReaderQueue().releasePiece(piece, nowMs);
   }
 
+  void countPiece() {
+    usage.countPiece();
+  }
+
   void setPieceLog(PieceLog log) {
     runner.pieceLog = log;
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class PieceInventory {
   /** Observes changes. */
   public interface Listener {
-    void onReportedPiecesChanged(int titleId);
+    default void onReportedPiecesChanged(int titleId) {}
 
     void onPieceEvicted(int titleId, int piece);
   }

@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ final class PieceJob {
   /** Ending a transfer closes its connection, and a new one takes about this long. */
   private static final int RECONNECT_MS = 100;
 
+  /** Longer than a silent source gets for its first byte. */
+  private static final int LINGER_MS = 2_000;
+
   /** Belongs to the {@link PieceLog}. */
   List<PieceRecord.TransferRecord> transferRecords = List.of();
 
@@ -42,6 +46,7 @@ final class PieceJob {
   /** From when playback waits for the piece. */
   private long awaitedMs = NEVER;
 
+  private long abandonedMs = Long.MIN_VALUE;
   private long firstAttemptMs = NEVER;
   private int attemptCount;
   private int comparisonCount;
@@ -65,6 +70,10 @@ final class PieceJob {
   private @Nullable Transfer lastSegment;
 
   private FailureAttribution.Evidence evidence = FailureAttribution.Evidence.NONE;
+
+  // The direct sources whose bytes have failed verification, and when the latest did.
+  private List<Object> corruptKeys = List.of();
+  private long corruptMs = Long.MIN_VALUE;
 
   PieceJob(Title title, int piece, long playbackTimeMs, long nowMs) {
     this.title = title;
@@ -107,6 +116,25 @@ final class PieceJob {
 
   void setAwaitedMs(long timeMs) {
     awaitedMs = timeMs;
+    abandonedMs = Long.MIN_VALUE;
+  }
+
+  /** Returns when the job's last reader gave up, or {@link Long#MIN_VALUE}. */
+  long getAbandonedMs() {
+    return abandonedMs;
+  }
+
+  void setAbandonedMs(long timeMs) {
+    abandonedMs = timeMs;
+  }
+
+  /**
+   * Returns whether its reader has just given up, before the first block. A repeated read then
+   * continues the job's requests and timeouts, which a restart would never let expire.
+   */
+  boolean isLingering(long nowMs) {
+    return nowMs < abandonedMs + LINGER_MS
+        && (attempt == null || attempt.getProgressBytes() < Title.BLOCK_BYTES);
   }
 
   /** Playback no longer waits, so the time of failed attempts no longer counts. */
@@ -308,6 +336,7 @@ final class PieceJob {
     restartWait(nowMs);
     attemptCount = 0;
     hasPriority = false;
+    abandonedMs = Long.MIN_VALUE;
     firstAttemptMs = NEVER;
   }
 
@@ -342,6 +371,18 @@ final class PieceJob {
 
   boolean hasPriority() {
     return hasPriority && attempt != null;
+  }
+
+  void recordCorruptSource(Source source, long nowMs) {
+    corruptKeys = new ArrayList<>(corruptKeys);
+    corruptKeys.remove(source.getKey());
+    corruptKeys.add(source.getKey());
+    corruptMs = nowMs;
+  }
+
+  /** Returns the keys of the corrupt sources, unless none has been corrupt since {@code timeMs}. */
+  List<Object> listCorruptKeys(long timeMs) {
+    return corruptMs >= timeMs ? corruptKeys : List.of();
   }
 
   FailureAttribution.Evidence getEvidence() {

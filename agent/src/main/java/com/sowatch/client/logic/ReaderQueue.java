@@ -13,7 +13,7 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * Fetches for any number of readers. Awaited pieces come first, in the order of the reads; then
- * each {@link ReadStream}'s next pieces, by their playback times. A job that is no longer needed
+ * each {@link ReadStream}'s next pieces, by their playback times. No read of blocks waits for the end of another's piece. A job that is no longer needed
  * keeps its bytes, in case a reader returns. With block hashes, a job starts at its reader's block,
  * and {@link ReadAheadPolicy} decides whether it ends with the read. See
  * journal/read-scheduling.md.
@@ -55,8 +55,14 @@ final class ReaderQueue extends JobQueue {
 
   private static final int START_BURST_MS = START_SPACING_MS;
 
-  /** A reader waits this long for another reader's transfer in the same piece, and then ends it. */
+  /**
+   * A reader waits this long for other readers' transfers. It then runs beside them, or ends the
+   * one in its own piece.
+   */
   private static final int MAX_SHARED_WAIT_MS = 1_000;
+
+  /** While a lingering transfer runs, its first block is noticed within this time. */
+  private static final int LINGER_POLL_INTERVAL_MS = 40;
 
   /** A player's requests follow each other more closely than this while it fills its buffer. */
   private static final int MIN_IDLE_MS = 1_000;
@@ -160,6 +166,7 @@ final class ReaderQueue extends JobQueue {
 
   /** The last reader that was blocked on {@code job} has given up. */
   void abandonJob(PieceJob job, long nowMs) {
+    job.setAbandonedMs(nowMs);
     releasePiece(job.getPiece(), nowMs);
     streams.suspendStreamsAt(job.getPiece());
   }
@@ -169,7 +176,7 @@ final class ReaderQueue extends JobQueue {
     PieceJob job = findJob(piece);
     if (job != null) {
       job.abandonWait();
-      if (job.isOnDemand() && !job.isFinishing(link)) {
+      if (job.isOnDemand() && !job.isFinishing(link) && !job.isLingering(nowMs)) {
         suspendJob(job, nowMs);
       }
     }
@@ -219,8 +226,10 @@ final class ReaderQueue extends JobQueue {
               prefetchPieces(stream, unneededJobs, limitLeadMs(leadMs, maxBufferMs), nowMs));
     }
     for (PieceJob job : unneededJobs) {
-      // A healthy transfer may finish as long as it delays no reader.
-      if (((isReaderBlocked || job.isOnDemand()) && !job.isFinishing(link)) || job.needsSource()) {
+      if (job.isLingering(nowMs)) {
+        nextMs = Math.min(nextMs, nowMs + LINGER_POLL_INTERVAL_MS);
+      } else if (((isReaderBlocked || job.isOnDemand()) && !job.isFinishing(link)) || job.needsSource()) {
+        // A healthy transfer may finish as long as it delays no reader.
         suspendJob(job, nowMs);
       }
     }
@@ -255,18 +264,11 @@ final class ReaderQueue extends JobQueue {
   /** An awaited piece takes the slot of a prefetch, which resumes later. */
   @Override
   boolean admitJob(PieceJob job, long nowMs) {
-    if (job.isOnDemand()) {
-      // The player has chosen to overlap its requests, as it would to a web server.
-      return link.getTransferCount() < Limits.MAX_LIST_SIZE
-          && nowMs >= ReadOrder.findAdmissionMs(job, jobs, link);
+    if (job.isLingering(nowMs)) {
+      return false;
     }
-    if (job.isAwaited()) {
-      for (int i = jobs.size() - 1; i >= 0 && link.getTransferCount() >= slotCount; i--) {
-        if (!jobs.get(i).isAwaited()) {
-          interruptJob(jobs.get(i), nowMs);
-        }
-      }
-      return link.getTransferCount() < slotCount;
+    if (job.isOnDemand() || job.isAwaited()) {
+      return admitRead(job, nowMs);
     }
     PieceJob firstWaiting = findWaitingJob();
     if (link.getTransferCount() < prefetchCount
@@ -278,6 +280,57 @@ final class ReaderQueue extends JobQueue {
     job.setPlaybackTimeMs(Math.max(job.getPlaybackTimeMs(), nowMs));
     job.restartWait(nowMs);
     return false;
+  }
+
+  /** A player's requests on demand overlap at once, as they would at a web server. */
+  private boolean admitRead(PieceJob job, long nowMs) {
+    if (job.isOnDemand() && nowMs < ReadOrder.findAdmissionMs(job, jobs, link)) {
+      return false;
+    }
+    boolean isOverdue = nowMs >= findOverdueMs(job);
+    int maxCount = job.isOnDemand() || isOverdue ? Limits.MAX_LIST_SIZE : slotCount;
+    for (int i = jobs.size() - 1; i >= 0 && link.getTransferCount() >= maxCount; i--) {
+      PieceJob other = jobs.get(i);
+      // Only a later read shows that an abandoned one will not be repeated.
+      boolean mayBeRepeated =
+          other.isLingering(nowMs) && other.getAbandonedMs() > job.getWaitingSinceMs();
+      if (job.isAwaited() && !other.isAwaited() && !mayBeRepeated) {
+        interruptJob(other, nowMs);
+      }
+    }
+    if (isOverdue && link.getTransferCount() >= maxCount) {
+      preemptTransfer(job, nowMs);
+    }
+    return link.getTransferCount() < maxCount;
+  }
+
+  /** Whole pieces are of no use before their ends, so sharing the link would only delay them all. */
+  private long findOverdueMs(PieceJob job) {
+    return job.isAwaited() && job.isIdle() && memory.canVerifyBlocks(job.getPiece())
+        ? job.getWaitingSinceMs() + MAX_SHARED_WAIT_MS
+        : Long.MAX_VALUE;
+  }
+
+  /**
+   * More readers than transfers are served round-robin: if {@code job} has queued longest, it ends
+   * a transfer that has delivered blocks for a piece's deadline.
+   */
+  private void preemptTransfer(PieceJob job, long nowMs) {
+    PieceJob preempted = null;
+    for (PieceJob other : jobs) {
+      Attempt attempt = other.getAttempt();
+      if (findOverdueMs(other) < findOverdueMs(job)) {
+        return;
+      }
+      if (attempt != null
+          && attempt.getProgressBytes() > Title.BLOCK_BYTES
+          && nowMs - attempt.getStartMs() >= Timing.PIECE_DEADLINE_MS) {
+        preempted = other;
+      }
+    }
+    if (preempted != null) {
+      interruptJob(preempted, nowMs);
+    }
   }
 
   @Override
@@ -414,6 +467,8 @@ final class ReaderQueue extends JobQueue {
     int awaitedCount = 0;
     long nextMs = Long.MAX_VALUE;
     for (PieceJob job : jobs) {
+      long overdueMs = findOverdueMs(job);
+      nextMs = Math.min(nextMs, overdueMs > nowMs ? overdueMs : Long.MAX_VALUE);
       if (job.isOnDemand()) {
         long admissionMs = ReadOrder.findAdmissionMs(job, jobs, link);
         nextMs = Math.min(nextMs, admissionMs > nowMs ? admissionMs : Long.MAX_VALUE);

@@ -20,7 +20,7 @@ final class SearchSchedule {
   private static final int CHECK_SPACING_MS = 250;
 
   /** One pass over a descriptor takes at most this long, whatever its length. */
-  private static final int PASS_MS = 7_000;
+  static final int PASS_MS = 7_000;
 
   /**
    * Overloaded servers take part in each pass only among this many first ones, which bounds the
@@ -105,8 +105,11 @@ final class SearchSchedule {
    *
    * @param firstIndex where to begin among the servers that have not been requested
    * @param hasOtherTransfer whether a transfer outside the search may still deliver the piece
+   * @param corruptKeys servers that are asked only while no other request is open, since their
+   *     first byte would cancel it
    */
-  @Nullable DirectSource takeServer(int firstIndex, boolean hasOtherTransfer, long nowMs) {
+  @Nullable DirectSource takeServer(int firstIndex, boolean hasOtherTransfer, List<Object> corruptKeys, long nowMs) {
+    boolean isOverlap = openCount > 0 || hasOtherTransfer;
     int minSpacingMs =
         Math.max(1, Math.min(RequestPace.MIN_SPACING_MS, PASS_MS / Math.max(1, servers.size())));
     // The direct attempt counts as the first request.
@@ -114,14 +117,14 @@ final class SearchSchedule {
         Math.min(CHECK_SPACING_MS, RequestPace.MAX_SPACING_MS / (requestCount + 1));
     nextPollMs =
         lastRequestMs
-            + Math.max(minSpacingMs, openCount > 0 || hasOtherTransfer ? overlapSpacingMs : 0);
+            + Math.max(minSpacingMs, isOverlap ? overlapSpacingMs : 0);
     nextPollMs = exclusiveRequest == null ? nextPollMs : Math.max(nextPollMs, exclusiveEndMs);
     if (nowMs < nextPollMs) {
       nextPollMs = Math.min(nextPollMs, nowMs + CHECK_SPACING_MS);
       return null;
     }
     nextPollMs = nowMs + CHECK_SPACING_MS;
-    int index = findDueIndex(firstIndex, nowMs);
+    int index = findDueIndex(firstIndex, isOverlap ? corruptKeys : List.of(), nowMs);
     if (index < 0) {
       return null;
     }
@@ -188,7 +191,7 @@ final class SearchSchedule {
   }
 
   /** Returns -1 if no server is due. Lowers {@code nextPollMs} to when another one is. */
-  private int findDueIndex(int firstIndex, long nowMs) {
+  private int findDueIndex(int firstIndex, List<Object> excludedKeys, long nowMs) {
     int backoffMs = Math.min(BACKOFF_STEP_MS * (requestCount + 1), MAX_BACKOFF_MS);
     // A pass over overloaded servers leaves every other request to those that are only full.
     boolean prefersFull = lastBackoffRequestMs == lastRequestMs;
@@ -197,7 +200,7 @@ final class SearchSchedule {
     for (int i = 0; i < candidates.size(); i++) {
       int index = (firstIndex + i) % candidates.size();
       Candidate candidate = candidates.get(index);
-      if (candidate.isOpen) {
+      if (candidate.isOpen || excludedKeys.contains(servers.get(index).getKey())) {
         continue;
       }
       long dueMs = computeDueMs(candidate, index, backoffMs);

@@ -48,7 +48,7 @@ final class ServerSearch extends Hedge {
     if (schedule.hasRequested() && servers.tryRequestDescriptor(nowMs)) {
       environment.requestDescriptor();
     }
-    DirectSource server = schedule.takeServer(servers.getIndex(), job.getAttempt() != null, nowMs);
+    DirectSource server = schedule.takeServer(servers.getIndex(), job.getAttempt() != null, job.listCorruptKeys(nowMs - SearchSchedule.PASS_MS), nowMs);
     if (server != null) {
       startRequest(job.createTransfer(server, nowMs));
     }
@@ -61,6 +61,9 @@ final class ServerSearch extends Hedge {
     // A server limits the retries that it invites, so that no number of viewers can flood it.
     schedule.recordFailure(
         request, failure == FailureKind.REFUSED && !environment.isRetryInvited(request));
+    if (failure == FailureKind.CORRUPT) {
+      job.recordCorruptSource(request.getSource(), nowMs);
+    }
     if (failure != null) {
       servers.recordFailure(request.getSource(), failure, nowMs);
     }

@@ -207,13 +207,19 @@ final class TransferRunner {
     LinkEstimator.Sample sample =
         link.measureLink(
             attempt.getStartMark(), (int) attemptBytes, countOtherBytes(queue, job), nowMs);
+    boolean isBelowBitrate =
+        queue.isBelowBitrate(sample, job.isOnDemand() ? transfer.getLength() : queue.title.pieceBytes());
     if (transfer.getLength() >= MIN_SAMPLE_SHARE * queue.title.pieceBytes()) {
       link.recordSample(sample);
       link.recordArrivalRate(environment.getArrivalBytesPerMs(transfer));
       queue.recordSample(sample, nowMs);
-      budget.recordSample(attempt.getStartMs(), sample, queue.isBelowBitrate(sample));
+      budget.recordSample(attempt.getStartMs(), sample, isBelowBitrate);
     } else if (!job.isWholePiece()) {
-      link.recordShortSample(sample, nowMs - attempt.getStartMs());
+      long durationMs = nowMs - attempt.getStartMs();
+      link.recordShortSample(sample, durationMs);
+      if (job.isOnDemand() && (!isBelowBitrate || link.hasLeftSlowStart(durationMs))) {
+        budget.recordSample(attempt.getStartMs(), sample, isBelowBitrate);
+      }
     }
     return sample;
   }

@@ -36,6 +36,11 @@ final class UsageCounter {
     return isLate;
   }
 
+  /** Counts a piece that no job has completed, and so has no deadline. */
+  void countPiece() {
+    pieceCount++;
+  }
+
   /** Returns whether a job that has left its piece incomplete counts as a missed piece. */
   boolean countFinishedBlocks(PieceJob job, long nowMs) {
     Wait previous = takePreviousWait(job, nowMs);

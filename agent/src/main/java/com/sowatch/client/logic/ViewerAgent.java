@@ -236,6 +236,11 @@ public final class ViewerAgent {
     fetcher.abandonPiece(piece, nowMs);
   }
 
+  /** Counts a piece whose last blocks came from a transfer that was then cancelled. */
+  public void countPiece() {
+    fetcher.countPiece();
+  }
+
   /** See {@link ViewerEnvironment#requestCopyGrant}. */
   public void onCopyGranted(Title title, long nowMs) {
     Objects.requireNonNull(copier).onGranted(title, nowMs);

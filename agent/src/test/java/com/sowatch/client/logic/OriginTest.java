@@ -3,6 +3,8 @@ package com.sowatch.client.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.Track;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,19 @@ class OriginTest {
     assertThat(viewer.latePieceCount).isZero();
     assertThat(viewer.acceptedTransfers.getLast().getSource())
         .isEqualTo(new DirectSource.Origin(cluster.origins.indexOf(second)));
+  }
+
+  @Test
+  void corruptOriginDoesNotCancelTheRequestsToADistantOne() {
+    first.isCorrupt = true;
+    second.roundTripMs = 600;
+    viewer.blocks.hasHashes = true;
+    viewer.followReaders(TITLE, List.of(new Track(0, TITLE.getPieceCount(), 4_000)));
+
+    viewer.readAt(500L * TITLE.pieceBytes());
+    cluster.runFor(15_000);
+
+    assertThat(viewer.containsPiece(TITLE.id(), 500)).isTrue();
   }
 
   @Test

@@ -123,6 +123,7 @@ public final class PieceCache {
 
   /** Verifies every file, deletes the damaged ones, and returns the intact ones, oldest first. */
   public List<PieceId> loadPieces() throws InterruptedIOException {
+    restrictAccess();
     Map<PieceId, Long> modifiedTimes = new HashMap<>();
     for (int titleId : listIndexes(directory)) {
       loadTitle(titleId, modifiedTimes);
@@ -206,6 +207,7 @@ public final class PieceCache {
       deleteTitle(titleId);
     }
     StatePaths.prepareDirectory(directory);
+    restrictAccess();
     Path file = StatePaths.prepareDirectory(resolveTitle(titleId)).resolve("manifest");
     // Rewriting an intact manifest on a full disk would lose it, and the title's pieces with it.
     Manifest stored = findManifest(titleId);
@@ -321,6 +323,15 @@ public final class PieceCache {
 
   public void deleteAllTitles() {
     listIndexes(directory).forEach(this::deleteTitle);
+  }
+
+  /** Manifests contain AES keys. A file system with fixed modes, such as FAT, may refuse. */
+  private void restrictAccess() {
+    try {
+      StatePaths.restrictToOwner(directory);
+    } catch (IOException e) {
+      LOGGER.debug("Cannot restrict {} to its owner", directory, e);
+    }
   }
 
   private long countStoredBytes() {

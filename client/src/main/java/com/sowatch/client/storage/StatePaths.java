@@ -5,6 +5,11 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Clears entries of the wrong type from the paths that a viewer owns. No link is followed. */
 final class StatePaths {
@@ -23,6 +28,17 @@ final class StatePaths {
       Files.createDirectory(directory);
     }
     return directory;
+  }
+
+  /** Removes the permissions of the group and of others, on a file system that has them. */
+  static void restrictToOwner(Path path) throws IOException {
+    PosixFileAttributeView view = Files.getFileAttributeView(path, PosixFileAttributeView.class);
+    if (view != null) {
+      Set<PosixFilePermission> permissions = new HashSet<>(view.readAttributes().permissions());
+      if (permissions.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+        view.setPermissions(permissions);
+      }
+    }
   }
 
   static void deleteTree(Path root) throws IOException {

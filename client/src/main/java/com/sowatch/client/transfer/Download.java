@@ -59,6 +59,9 @@ public final class Download {
   /** The first byte of a request with a last one, or -1. */
   long rangeOffset = -1;
 
+  /** The request was sent on an idle connection, which may have died without a reset. */
+  volatile boolean isConnectionReused;
+
   boolean isCompressionAllowed;
   boolean isCompressed;
 

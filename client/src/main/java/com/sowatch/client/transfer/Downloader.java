@@ -46,6 +46,12 @@ public final class Downloader {
   /** Before the source closes it, but after the pause that follows a burst of three pieces. */
   private static final int MAX_IDLE_MS = PieceProtocol.IDLE_TIMEOUT_MS - 3_000;
 
+  /**
+   * If a reused connection is silent this long beyond two round trips, the source's idle ones may be
+   * dead too, as after a change of network. They are closed before the caller's next attempt.
+   */
+  private static final int MAX_SILENCE_MS = 500;
+
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
   private final Deque<Connection> idleConnections = new ArrayDeque<>();
@@ -194,6 +200,7 @@ public final class Downloader {
   private final class Connection extends ResponseReader {
     private final SourceAddress source;
     private @Nullable ScheduledFuture<?> idleTimer;
+    private @Nullable ScheduledFuture<?> silenceTimer;
     private long handshakeStartMs = MonotonicClock.readMs();
     private int roundTripMs = Integer.MAX_VALUE;
 
@@ -204,14 +211,33 @@ public final class Downloader {
 
     @Override
     void sendRequest(Download next) {
+      next.isConnectionReused = idleTimer != null;
       if (idleTimer != null) {
         idleTimer.cancel(false);
+        silenceTimer =
+            eventLoop.schedule(
+                () -> streamIdleConnections(source).toList().forEach(Connection::closeChannel),
+                MAX_SILENCE_MS + 2L * roundTripMs,
+                TimeUnit.MILLISECONDS);
       }
       super.sendRequest(next);
       if (roundTripMs == Integer.MAX_VALUE) {
         recordHandshake();
       }
       next.roundTripMs = roundTripMs;
+    }
+
+    @Override
+    void countEncryptedBytes(int byteCount) {
+      cancelSilenceTimer();
+      super.countEncryptedBytes(byteCount);
+    }
+
+    private void cancelSilenceTimer() {
+      if (silenceTimer != null) {
+        silenceTimer.cancel(false);
+        silenceTimer = null;
+      }
     }
 
     @Override
@@ -259,6 +285,7 @@ public final class Downloader {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
       idleConnections.remove(this);
+      cancelSilenceTimer();
       super.channelInactive(context);
     }
   }

@@ -155,6 +155,7 @@ public final class MetadataFetcher<T> {
     measureProgress(nowMs);
     boolean isReceiving = isReceiving(nowMs);
     refreshServers(isReceiving, nowMs);
+    attempts.forEach(attempt -> attempt.retryIfSilent(nowMs));
     Queue<ServerAddress> candidates = unaskedServers.isEmpty() ? cancelledServers : unaskedServers;
     if (candidates.isEmpty()) {
       long deadlineMs =
@@ -313,6 +314,7 @@ public final class MetadataFetcher<T> {
     final Download download;
     int progressBytes;
     int windowStartBytes;
+    private long silenceEndMs = readClockMs() + RETRY_DELAY_MS;
 
     Attempt(ServerAddress server, boolean isRetry) {
       this.isRetry = isRetry;
@@ -326,6 +328,14 @@ public final class MetadataFetcher<T> {
               request.length(),
               failure -> onDownloadEnded(this, failure));
       request.configurer().accept(download);
+    }
+
+    /** Repeats a request once, beside itself, if its reused connection may be dead. */
+    void retryIfSilent(long nowMs) {
+      if (nowMs >= silenceEndMs && download.isConnectionReused && !hasBegun()) {
+        silenceEndMs = Long.MAX_VALUE;
+        retries.add(new Retry(server, nowMs));
+      }
     }
 
     boolean isUnansweredRetry() {

@@ -5,16 +5,17 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a range of a title from one origin. It may span dozens of small files, so their requests
- * overlap. The bytes are not verified. Any thread may close it.
+ * overlap, by less if the origin refuses some. The bytes are not verified. Any thread may close it.
  */
 public final class RangeReader implements AutoCloseable {
   /** As many as a browser opens to one host. */
@@ -42,9 +43,12 @@ public final class RangeReader implements AutoCloseable {
       OriginRequest request,
       FutureTask<Boolean> opening) {}
 
-  private final List<Part> parts = new ArrayList<>();
+  private final OriginClient client;
+  private final List<Part> parts;
   private final long start;
   private final long end;
+  private int maxRequestCount = MAX_REQUEST_COUNT;
+  private volatile boolean isClosed;
   private int openedCount;
   private long outstandingBytes;
 
@@ -55,20 +59,26 @@ public final class RangeReader implements AutoCloseable {
       Function<OriginFiles.Extent, URI> locator,
       long start,
       long end) {
+    this.client = client;
     this.start = start;
     this.end = end;
-    for (OriginFiles.Extent file : files.selectRange(start, end).files()) {
-      long partStart = Math.max(start, file.titleOffset());
-      int length = (int) (Math.min(end, file.getTitleEnd()) - partStart);
-      URI url = locator.apply(file);
-      OriginRequest request = client.createRequest(url);
-      var opening =
-          new FutureTask<>(() -> {
-            request.openRange(file.fileOffset() + partStart - file.titleOffset(), length);
-            return true;
-          });
-      parts.add(new Part(file, url, partStart, length, request, opening));
-    }
+    parts =
+        new CopyOnWriteArrayList<>(
+            files.selectRange(start, end).files().stream()
+                .map(file -> createPart(file, locator.apply(file)))
+                .toList());
+  }
+
+  private Part createPart(OriginFiles.Extent file, URI url) {
+    long partStart = Math.max(start, file.titleOffset());
+    int length = (int) (Math.min(end, file.getTitleEnd()) - partStart);
+    OriginRequest request = client.createRequest(url);
+    var opening =
+        new FutureTask<>(() -> {
+          request.openRange(file.fileOffset() + partStart - file.titleOffset(), length);
+          return true;
+        });
+    return new Part(file, url, partStart, length, request, opening);
   }
 
   /** See {@link OriginRequest#getConnectedMs}. */
@@ -88,10 +98,8 @@ public final class RangeReader implements AutoCloseable {
       byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, end - start)];
       long position = start;
       for (int index = 0; index < parts.size(); index++) {
-        Part part = parts.get(index);
-        writePadding(sink, buffer, part.start - position);
-        openParts(index);
-        awaitResponse(part);
+        writePadding(sink, buffer, parts.get(index).start - position);
+        Part part = openPart(index);
         for (int count; (count = part.request.readBytes(buffer, 0, buffer.length)) > 0; ) {
           outstandingBytes -= count;
           openParts(index);
@@ -107,11 +115,48 @@ public final class RangeReader implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosed = true;
     parts.forEach(part -> part.request.close());
   }
 
+  /** Returns the part at {@code index} once it has its response. */
+  private Part openPart(int index) throws IOException {
+    while (true) {
+      openParts(index);
+      try {
+        awaitResponse(parts.get(index));
+        return parts.get(index);
+      } catch (OriginException e) {
+        if (e.getFault() != OriginException.Fault.UNAVAILABLE || !tryReduceOverlap(index)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
+   * An origin that has answered other parts may limit concurrent requests. If so, this halves them,
+   * and replaces the requests from {@code failedIndex} on, which may count toward that limit.
+   */
+  private boolean tryReduceOverlap(int failedIndex) throws InterruptedIOException {
+    if (maxRequestCount == 1) {
+      return false;
+    }
+    boolean hasAnswered = failedIndex > 0;
+    for (int index = failedIndex; index < openedCount; index++) {
+      Part part = parts.get(index);
+      hasAnswered |= awaitFailure(part) == null;
+      part.request.close();
+      parts.set(index, createPart(part.file, part.url));
+    }
+    openedCount = failedIndex;
+    outstandingBytes = 0;
+    maxRequestCount /= 2;
+    return hasAnswered && !isClosed;
+  }
+
   private void openParts(int currentIndex) {
-    while (openedCount < Math.min(parts.size(), currentIndex + MAX_REQUEST_COUNT)
+    while (openedCount < Math.min(parts.size(), currentIndex + maxRequestCount)
         && outstandingBytes < MAX_OUTSTANDING_BYTES) {
       Part part = parts.get(openedCount++);
       outstandingBytes += part.length;
@@ -119,14 +164,23 @@ public final class RangeReader implements AutoCloseable {
     }
   }
 
-  private static void awaitResponse(Part part) throws IOException {
+  /** Returns null once the part has its response. */
+  private static @Nullable IOException awaitFailure(Part part) throws InterruptedIOException {
     try {
       part.opening.get();
+      return null;
     } catch (ExecutionException e) {
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+      return e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for an origin");
+    }
+  }
+
+  private static void awaitResponse(Part part) throws IOException {
+    IOException failure = awaitFailure(part);
+    if (failure != null) {
+      throw failure;
     }
     long expectedLength = part.file.fileOffset() + part.file.length();
     long length = part.request.getFileLength();
