@@ -38,6 +38,7 @@ PART_HASH_KIND = 3
 BATCH_TITLE_COUNT = 250
 THREAD_COUNT = 8
 STEP_TIMEOUT_SECONDS = 900
+TRACKER_JAVA_OPTIONS = "-Xms32m -Xmx1g -XX:TieredStopAtLevel=1"
 PREFIXES_BY_PID = {"a:1": ["10.1.0.0/16"], "b:1": ["10.2.0.0/16"]}
 # Four snapshots retain at least this many versions.
 RETAINED_VERSION_COUNT = 3 * 256
@@ -69,7 +70,9 @@ class Testbed:
 
     def __init__(self, seed: int) -> None:
         self.seed = seed
-        self.cluster = Cluster(shard_count=1, serving_thread_count=1)
+        self.cluster = Cluster(
+            shard_count=1, serving_thread_count=1, java_options={"tracker": TRACKER_JAVA_OPTIONS}
+        )
         self.node_ids = itertools.count(len(ZONES) + 1)
         self.members = [
             self.cluster.add_tracker(index + 1, range(1, len(ZONES) + 1), zone=zone)
@@ -151,7 +154,7 @@ class Testbed:
         self.cluster.run_sowatch(*command, timeout_s=STEP_TIMEOUT_SECONDS + 60)
         if tracker.is_running():
             tracker.stop_process(signal.SIGTERM)
-        tracker.erase_data()
+            tracker.erase_data()
 
     def replace_disk(self, tracker: Tracker) -> None:
         self.wait_for_status()
