@@ -23,6 +23,8 @@ Manifests, trees and map versions are too large for the control group's log, and
 | `/ready` fails whenever a file is missing | A removal gives every tracker new trees at once, so a load balancer would drop them all |
 | Delete a file that cannot be read | A temporary error would destroy what may be the last copy. It is marked in memory, and a good copy replaces it |
 
+A wrong guess: every `status` at first made each tracker list its directory. At 40,000 titles the polls of `node remove` then took half a core on each tracker, and slowed the copying that they waited for. Such a pass now looks only at new titles. The whole directory is compared when the holders change, and otherwise with 1% of a core, at least once a minute.
+
 Map history is copied as the peer's own files. The former repair fetched a snapshot for each version, and each snapshot displaced one of the four that define the retention. For the same reason, the snapshot with which a tracker has caught up is deleted once deltas yield its version. A peer whose versions have other ids than those known here is of a lost history, and is skipped.
 
 ## Costs

@@ -313,8 +313,20 @@ public final class AdminClient implements AutoCloseable {
     return getJson("/v1/status", ClusterStatus.class);
   }
 
+  /** Also asks the next tracker if one fails within its response. */
   public <T> T getJson(String path, Class<T> type) throws IOException {
-    return readJson(sendRequest(path, request -> request.timeout(READ_TIMEOUT)), type);
+    for (int attemptCount = 1; ; attemptCount++) {
+      HttpResponse<InputStream> response =
+          sendRequest(path, request -> request.timeout(READ_TIMEOUT));
+      try {
+        return readJson(response, type);
+      } catch (IOException e) {
+        if (attemptCount >= countTrackers() || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+        preferNextTracker();
+      }
+    }
   }
 
   /**

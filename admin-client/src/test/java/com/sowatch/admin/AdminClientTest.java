@@ -13,12 +13,14 @@ import com.sowatch.protocol.tls.ClientTls;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -105,6 +107,25 @@ class AdminClientTest {
 
     assertThatThrownBy(() -> client.getJson("/value", Integer.class))
         .hasMessageContaining("stalled");
+  }
+
+  @Test
+  void readMovesOnFromATrackerThatFailsInsideTheBody() throws IOException {
+    HttpService failing = startService(null);
+    failing.addRoute(
+        "GET",
+        "/value",
+        Access.PUBLIC,
+        call -> {
+          OutputStream body = call.startStream("application/json");
+          body.write(" ".repeat(1_000_000).getBytes(StandardCharsets.UTF_8));
+          throw new IOException("the disk has failed");
+        });
+    HttpService working = startService(null);
+    working.addRoute("GET", "/value", Access.PUBLIC, call -> call.sendJson(7));
+    AdminClient client = createClient("", null, getUrl("http", failing), getUrl("http", working));
+
+    assertThat(client.getJson("/value", Integer.class)).isEqualTo(7);
   }
 
   @Test

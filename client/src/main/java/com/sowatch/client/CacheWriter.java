@@ -77,7 +77,12 @@ final class CacheWriter {
     pendingPieces.add(id);
     long knownDiskBytes = diskBytes;
     Supplier<Result> verifier =
-        () -> new Result(manifest.matchesPiece(id.piece(), ByteBuffer.wrap(bytes)), false, List.of(), knownDiskBytes);
+        () ->
+            new Result(
+                manifest.matchesPiece(id.piece(), ByteBuffer.wrap(bytes)),
+                false,
+                List.of(),
+                knownDiskBytes);
     if (!overdueTask.isDone()) {
       return CompletableFuture.supplyAsync(verifier);
     }
@@ -189,15 +194,16 @@ final class CacheWriter {
   /** Also deletes the earlier manifests that have got no piece. */
   CompletableFuture<Manifest> replaceManifest(int titleId, Manifest manifest) {
     prepareTitle(titleId, manifest);
-    CompletableFuture<Manifest> task = submitTask(() -> {
-      cache.deleteEmptyTitles();
-      try {
-        cache.storeManifest(titleId, manifest);
-      } catch (IOException e) {
-        LOGGER.debug("The manifest of title {} is written with its first piece", titleId, e);
-      }
-      return manifest;
-    });
+    CompletableFuture<Manifest> task =
+        submitTask(() -> {
+          cache.deleteEmptyTitles();
+          try {
+            cache.storeManifest(titleId, manifest);
+          } catch (IOException e) {
+            LOGGER.debug("The manifest of title {} is written with its first piece", titleId, e);
+          }
+          return manifest;
+        });
     return limitWait(task, () -> manifest);
   }
 

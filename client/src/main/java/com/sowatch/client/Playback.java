@@ -123,7 +123,9 @@ final class Playback implements BlockCache.Host {
         var unused =
             cacheWriter
                 .verifyAndStore(id, manifest, bytes)
-                .thenAccept(result -> driver.postEvent(ignored -> finishStore(id, bytes, complete.isAccepted, result)));
+                .thenAccept(result ->
+                    driver.postEvent(
+                        ignored -> finishStore(id, bytes, complete.isAccepted, result)));
       }
     }
   }
@@ -169,7 +171,8 @@ final class Playback implements BlockCache.Host {
     reads.close(nowMs);
   }
 
-  private void finishStore(PieceId id, byte[] bytes, boolean wasAccepted, CacheWriter.Result result) {
+  private void finishStore(
+      PieceId id, byte[] bytes, boolean wasAccepted, CacheWriter.Result result) {
     storingPieces.remove(id.piece());
     blocks.removePiece(id.piece());
     cacheWriter.applyResult(result);

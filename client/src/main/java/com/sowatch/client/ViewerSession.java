@@ -214,7 +214,16 @@ final class ViewerSession
       firstTitleSequence = highestSentSequence + 1;
       cacheWriter.preparePlayback(descriptor.title(), descriptor.manifestDigest());
       playing =
-          new Playback(title, agent, driver, eventLoop, transfers, cacheWriter, inventory, piece -> reportPiece(descriptor.title().id(), piece, false), nowMs);
+          new Playback(
+              title,
+              agent,
+              driver,
+              eventLoop,
+              transfers,
+              cacheWriter,
+              inventory,
+              piece -> reportPiece(descriptor.title().id(), piece, false),
+              nowMs);
     });
   }
 

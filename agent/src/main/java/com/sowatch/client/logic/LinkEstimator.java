@@ -205,7 +205,8 @@ final class LinkEstimator {
   }
 
   boolean hasLeftSlowStart(long durationMs) {
-    return durationMs >= Math.max(MIN_SAMPLE_MS, MIN_SAMPLE_ROUND_TRIP_COUNT * getTrackerRoundTripMs());
+    return durationMs
+        >= Math.max(MIN_SAMPLE_MS, MIN_SAMPLE_ROUND_TRIP_COUNT * getTrackerRoundTripMs());
   }
 
   /** Returns what the link is known to carry. Sources at the slot rate hide any more. */

@@ -13,10 +13,10 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * Fetches for any number of readers. Awaited pieces come first, in the order of the reads; then
- * each {@link ReadStream}'s next pieces, by their playback times. No read of blocks waits for the end of another's piece. A job that is no longer needed
- * keeps its bytes, in case a reader returns. With block hashes, a job starts at its reader's block,
- * and {@link ReadAheadPolicy} decides whether it ends with the read. See
- * journal/read-scheduling.md.
+ * each {@link ReadStream}'s next pieces, by their playback times. No read of blocks waits for the
+ * end of another's piece. A job that is no longer needed keeps its bytes, in case a reader returns.
+ * With block hashes, a job starts at its reader's block, and {@link ReadAheadPolicy} decides
+ * whether it ends with the read. See journal/read-scheduling.md.
  */
 final class ReaderQueue extends JobQueue {
   private static final Comparator<PieceJob> URGENCY_ORDER =
@@ -228,7 +228,8 @@ final class ReaderQueue extends JobQueue {
     for (PieceJob job : unneededJobs) {
       if (job.isLingering(nowMs)) {
         nextMs = Math.min(nextMs, nowMs + LINGER_POLL_INTERVAL_MS);
-      } else if (((isReaderBlocked || job.isOnDemand()) && !job.isFinishing(link)) || job.needsSource()) {
+      } else if (((isReaderBlocked || job.isOnDemand()) && !job.isFinishing(link))
+          || job.needsSource()) {
         // A healthy transfer may finish as long as it delays no reader.
         suspendJob(job, nowMs);
       }
@@ -304,7 +305,9 @@ final class ReaderQueue extends JobQueue {
     return link.getTransferCount() < maxCount;
   }
 
-  /** Whole pieces are of no use before their ends, so sharing the link would only delay them all. */
+  /**
+   * Whole pieces are of no use before their ends, so sharing the link would only delay them all.
+   */
   private long findOverdueMs(PieceJob job) {
     return job.isAwaited() && job.isIdle() && memory.canVerifyBlocks(job.getPiece())
         ? job.getWaitingSinceMs() + MAX_SHARED_WAIT_MS

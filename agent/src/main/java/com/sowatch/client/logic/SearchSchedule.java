@@ -108,16 +108,15 @@ final class SearchSchedule {
    * @param corruptKeys servers that are asked only while no other request is open, since their
    *     first byte would cancel it
    */
-  @Nullable DirectSource takeServer(int firstIndex, boolean hasOtherTransfer, List<Object> corruptKeys, long nowMs) {
+  @Nullable DirectSource takeServer(
+      int firstIndex, boolean hasOtherTransfer, List<Object> corruptKeys, long nowMs) {
     boolean isOverlap = openCount > 0 || hasOtherTransfer;
     int minSpacingMs =
         Math.max(1, Math.min(RequestPace.MIN_SPACING_MS, PASS_MS / Math.max(1, servers.size())));
     // The direct attempt counts as the first request.
     int overlapSpacingMs =
         Math.min(CHECK_SPACING_MS, RequestPace.MAX_SPACING_MS / (requestCount + 1));
-    nextPollMs =
-        lastRequestMs
-            + Math.max(minSpacingMs, isOverlap ? overlapSpacingMs : 0);
+    nextPollMs = lastRequestMs + Math.max(minSpacingMs, isOverlap ? overlapSpacingMs : 0);
     nextPollMs = exclusiveRequest == null ? nextPollMs : Math.max(nextPollMs, exclusiveEndMs);
     if (nowMs < nextPollMs) {
       nextPollMs = Math.min(nextPollMs, nowMs + CHECK_SPACING_MS);

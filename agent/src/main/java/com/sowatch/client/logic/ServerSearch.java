@@ -48,7 +48,12 @@ final class ServerSearch extends Hedge {
     if (schedule.hasRequested() && servers.tryRequestDescriptor(nowMs)) {
       environment.requestDescriptor();
     }
-    DirectSource server = schedule.takeServer(servers.getIndex(), job.getAttempt() != null, job.listCorruptKeys(nowMs - SearchSchedule.PASS_MS), nowMs);
+    DirectSource server =
+        schedule.takeServer(
+            servers.getIndex(),
+            job.getAttempt() != null,
+            job.listCorruptKeys(nowMs - SearchSchedule.PASS_MS),
+            nowMs);
     if (server != null) {
       startRequest(job.createTransfer(server, nowMs));
     }

@@ -208,7 +208,8 @@ final class TransferRunner {
         link.measureLink(
             attempt.getStartMark(), (int) attemptBytes, countOtherBytes(queue, job), nowMs);
     boolean isBelowBitrate =
-        queue.isBelowBitrate(sample, job.isOnDemand() ? transfer.getLength() : queue.title.pieceBytes());
+        queue.isBelowBitrate(
+            sample, job.isOnDemand() ? transfer.getLength() : queue.title.pieceBytes());
     if (transfer.getLength() >= MIN_SAMPLE_SHARE * queue.title.pieceBytes()) {
       link.recordSample(sample);
       link.recordArrivalRate(environment.getArrivalBytesPerMs(transfer));

@@ -114,6 +114,7 @@ public final class NodeCommand {
       throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
     int completeCount = 0;
+    int pollCount = 0;
     while (true) {
       ClusterStatus status = client.getStatus();
       if (state == TrackerNode.State.REMOVING && isComplete(status, nodeId, state)) {
@@ -139,7 +140,8 @@ public final class NodeCommand {
                         .map(text -> "\n" + text)
                         .collect(Collectors.joining())));
       }
-      Thread.sleep(POLL_INTERVAL);
+      // Each status makes the trackers check their copies.
+      Thread.sleep(POLL_INTERVAL.multipliedBy(Math.clamp(++pollCount / 10, 1, 6)));
     }
   }
 

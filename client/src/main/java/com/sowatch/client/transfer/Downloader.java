@@ -47,8 +47,8 @@ public final class Downloader {
   private static final int MAX_IDLE_MS = PieceProtocol.IDLE_TIMEOUT_MS - 3_000;
 
   /**
-   * If a reused connection is silent this long beyond two round trips, the source's idle ones may be
-   * dead too, as after a change of network. They are closed before the caller's next attempt.
+   * If a reused connection is silent this long beyond two round trips, the source's idle ones may
+   * be dead too, as after a change of network. They are closed before the caller's next attempt.
    */
   private static final int MAX_SILENCE_MS = 500;
 

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.map;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.sowatch.protocol.io.Urls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,11 @@ public record VersionInfo(
     long timeMs,
     String description) {
   static final VersionInfo EMPTY = new VersionInfo(0, 0, 0, 0, 0, "no map");
+
+  public VersionInfo {
+    // Earlier releases stored a followed server's whole URL, which may have a token.
+    description = description.startsWith("follow ") ? Urls.redactUrls(description) : description;
+  }
 
   /** Returns "version-id", which is the value in the control table and the cost map's tag. */
   String formatTag() {

@@ -25,12 +25,12 @@ public final class CopyRepair implements AutoCloseable {
   private static final Duration STEP_INTERVAL = Duration.ofMillis(200);
   private static final Duration LOSS_CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final long MIN_PASS_INTERVAL_MS = 1_000;
-  private static final long MAX_PASS_INTERVAL_MS = 30_000;
+  private static final long MAX_SCAN_INTERVAL_MS = 60_000;
 
   /** Thousands of trees must not delay the next scan for manifests. */
   private static final long MAX_FETCH_MS = 10_000;
 
-  /** Scans take at most this fraction of one core, or ten times that while files are missing. */
+  /** Scans take at most this fraction of one core, unless the status asks for more. */
   private static final int SCAN_TIME_DIVISOR = 100;
 
   /** How long a tracker that has started waits for a control leader to confirm its table. */
@@ -48,9 +48,14 @@ public final class CopyRepair implements AutoCloseable {
   private volatile Pass lastPass =
       new Pass(-1, CopyPlan.NONE, Long.MIN_VALUE, ControlPlane.UNCHECKED_COPIES_PROBLEM);
   private volatile boolean isPassRequested = true;
-  private volatile long fetchStartMs = Long.MAX_VALUE;
+
+  /** Since when no pass has been complete. */
+  private volatile long incompleteSinceMs = startMs;
+
   private volatile boolean isScanning;
   private volatile long scanMs;
+  private List<Host> scannedHosts = List.of();
+  private long nextFullScanMs;
   private long nextPassMs;
   private boolean hasCaughtUp;
 
@@ -89,7 +94,7 @@ public final class CopyRepair implements AutoCloseable {
           && pass.startMs >= nowMs - MIN_PASS_INTERVAL_MS) {
         return "";
       }
-      if (MonotonicClock.readMs() - Math.min(nowMs, fetchStartMs) >= timeout.toMillis()) {
+      if (MonotonicClock.readMs() - Math.min(nowMs, incompleteSinceMs) >= timeout.toMillis()) {
         return describeProblem(pass, timeout);
       }
       // A pass that has started may not cover the revision.
@@ -129,50 +134,67 @@ public final class CopyRepair implements AutoCloseable {
     isPassRequested = false;
     if (isNewPlan) {
       metadata.forgetLosses();
+      scannedHosts = List.of();
     }
     String problem;
     try {
       nextPassMs = nowMs + MIN_PASS_INTERVAL_MS;
-      problem = runPass(plan, nowMs);
+      problem = runPass(plan);
     } catch (IOException | RuntimeException e) {
       problem = "cannot store its copies: " + e.getMessage();
     }
-    fetchStartMs = problem.isEmpty() ? Long.MAX_VALUE : Math.min(fetchStartMs, nowMs);
+    incompleteSinceMs = problem.isEmpty() ? Long.MAX_VALUE : Math.min(incompleteSinceMs, nowMs);
     lastPass = new Pass(revision, plan, nowMs, problem);
+    if (!problem.isEmpty()) {
+      nextPassMs =
+          nowMs + Math.clamp(SCAN_TIME_DIVISOR / 10 * scanMs, MIN_PASS_INTERVAL_MS, MAX_FETCH_MS);
+    }
     hasCaughtUp |= isConfirmed && problem.isEmpty();
     control.reportCopies(hasCaughtUp ? "" : problem, problem.isEmpty() ? plan : CopyPlan.NONE);
   }
 
-  private String runPass(CopyPlan plan, long passStartMs) throws IOException, InterruptedException {
+  private String runPass(CopyPlan plan) throws IOException, InterruptedException {
     Layout layout = control.getLayout().getValue();
     Set<URI> failedUrls = listFailedUrls(layout, plan);
-    isScanning = true;
-    try {
-      metadata.scanFiles(listHosts(layout, plan));
-    } finally {
-      isScanning = false;
-    }
-    scanMs = MonotonicClock.readMs() - passStartMs;
+    scanFiles(listHosts(layout, plan));
     String pending = metadata.describePendingFiles();
     if (!pending.isEmpty()) {
-      fetchStartMs = Math.min(fetchStartMs, MonotonicClock.readMs());
+      incompleteSinceMs = Math.min(incompleteSinceMs, MonotonicClock.readMs());
       control.reportCopies(hasCaughtUp ? "" : pending, CopyPlan.NONE);
     }
-    scheduleNextPass(passStartMs, SCAN_TIME_DIVISOR / 10 * scanMs);
     // First, since a nearly full disk stops the other files.
     String mapProblem = maps.copyHistory(failedUrls);
     long endMs = MonotonicClock.readMs() + MAX_FETCH_MS;
     metadata.fetchPendingFiles(
         failedUrls, () -> MonotonicClock.readMs() >= endMs || !plan.equals(control.getCopyPlan()));
-    String problem = mapProblem.isEmpty() ? metadata.describePendingFiles() : mapProblem;
-    if (problem.isEmpty()) {
-      scheduleNextPass(passStartMs, SCAN_TIME_DIVISOR * scanMs);
-    }
-    return problem;
+    return mapProblem.isEmpty() ? metadata.describePendingFiles() : mapProblem;
   }
 
-  private void scheduleNextPass(long passStartMs, long intervalMs) {
-    nextPassMs = passStartMs + Math.clamp(intervalMs, MIN_PASS_INTERVAL_MS, MAX_PASS_INTERVAL_MS);
+  /** The status may ask for passes all the time, so most of them look only at new titles. */
+  private void scanFiles(List<Host> hosts) throws IOException, InterruptedException {
+    long scanStartMs = MonotonicClock.readMs();
+    isScanning = true;
+    try {
+      // The operator who publishes a title again waits for the status to change.
+      if (hosts.equals(scannedHosts)
+          && scanStartMs < nextFullScanMs
+          && metadata.listLostNames(file -> !file.isTree()).isEmpty()) {
+        metadata.scanNewTitles(hosts);
+      } else {
+        metadata.scanFiles(hosts);
+        scannedHosts = hosts;
+        nextFullScanMs = computeNextScanMs(scanStartMs);
+      }
+    } finally {
+      isScanning = false;
+    }
+    scanMs = MonotonicClock.readMs() - scanStartMs;
+    nextPassMs = Math.max(nextPassMs, computeNextScanMs(scanStartMs));
+  }
+
+  private static long computeNextScanMs(long scanStartMs) {
+    long intervalMs = SCAN_TIME_DIVISOR * (MonotonicClock.readMs() - scanStartMs);
+    return scanStartMs + Math.min(MAX_SCAN_INTERVAL_MS, intervalMs);
   }
 
   /** A plan that excludes this tracker may predate its return, and must not make it ready. */

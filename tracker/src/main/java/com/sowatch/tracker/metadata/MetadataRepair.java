@@ -1,6 +1,7 @@
 package com.sowatch.tracker.metadata;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.sowatch.admin.MetadataFile;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.http.HttpError;
@@ -11,9 +12,11 @@ import com.sowatch.tracker.control.NodeRpc;
 import com.sowatch.tracker.metadata.FilePlacement.Host;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -67,7 +70,7 @@ final class MetadataRepair {
 
   private final Map<String, Long> unusedSinceMs = new HashMap<>();
   private volatile String lastFailure = "";
-  private volatile boolean hasTitles;
+  private volatile int[] scannedIds = {};
 
   MetadataRepair(ControlPlane control, MetadataReplicator replicator) {
     this.control = control;
@@ -77,7 +80,7 @@ final class MetadataRepair {
   }
 
   boolean hasTitles() {
-    return hasTitles;
+    return scannedIds.length > 0;
   }
 
   /** Leaves out the lost ones of titles that have been replaced. */
@@ -120,15 +123,9 @@ final class MetadataRepair {
   void scanFiles(List<Host> hosts) throws IOException, InterruptedException {
     Set<String> names = store.listNames();
     Map<Integer, String> digestsById = catalogue.listOriginDigests();
-    hasTitles = !digestsById.isEmpty();
-    Map<MetadataFile, Owner> missing = new HashMap<>();
-    for (Map.Entry<Integer, String> title : digestsById.entrySet()) {
-      for (MetadataFile file : listFiles(title.getValue())) {
-        if ((!names.contains(file.getName()) || store.isDamaged(file)) && isHolder(file, hosts)) {
-          addMissingFile(missing, file, title.getKey());
-        }
-      }
-    }
+    Map<MetadataFile, Owner> missing =
+        findMissingFiles(digestsById, hosts, file -> names.contains(file.getName()));
+    recordScannedIds(digestsById.keySet());
     missingFiles.putAll(missing);
     missingFiles.keySet().retainAll(missing.keySet());
     lostFiles.retainAll(missing.keySet());
@@ -138,6 +135,35 @@ final class MetadataRepair {
     // A copy that is behind does not know every title.
     deleteExpiredFiles(
         control.getStore().isFollowingLeader() ? names : Set.of(), MonotonicClock.readMs());
+  }
+
+  /** Like {@link #scanFiles}, for only the titles that have got origins since the last scan. */
+  void scanNewTitles(List<Host> hosts) throws InterruptedException {
+    Map<Integer, String> digestsById = catalogue.listOriginDigests();
+    missingFiles.putAll(
+        findMissingFiles(
+            Maps.filterKeys(digestsById, id -> Arrays.binarySearch(scannedIds, id) < 0),
+            hosts,
+            file -> Files.exists(store.resolvePath(file))));
+    recordScannedIds(digestsById.keySet());
+  }
+
+  private void recordScannedIds(Set<Integer> titleIds) {
+    scannedIds = titleIds.stream().mapToInt(Integer::intValue).sorted().toArray();
+  }
+
+  private Map<MetadataFile, Owner> findMissingFiles(
+      Map<Integer, String> digestsById, List<Host> hosts, Predicate<MetadataFile> isStored)
+      throws InterruptedException {
+    Map<MetadataFile, Owner> missing = new HashMap<>();
+    for (Map.Entry<Integer, String> title : digestsById.entrySet()) {
+      for (MetadataFile file : listFiles(title.getValue())) {
+        if ((!isStored.test(file) || store.isDamaged(file)) && isHolder(file, hosts)) {
+          addMissingFile(missing, file, title.getKey());
+        }
+      }
+    }
+    return missing;
   }
 
   private static List<MetadataFile> listFiles(String digest) {

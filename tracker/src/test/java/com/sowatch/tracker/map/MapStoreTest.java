@@ -45,6 +45,13 @@ class MapStoreTest {
   }
 
   @Test
+  void descriptionOfAFollowedVersionKeepsOnlyTheOriginOfItsUrl() {
+    var info = new VersionInfo(1, 1, 0, 1, 0, "follow a from https://a.example/d?token=secret");
+
+    assertThat(info.description()).isEqualTo("follow a from https://a.example");
+  }
+
+  @Test
   void stagedFileIsKeptButNotRecoveredAsCommitted() throws IOException {
     MapStore store = new MapStore(directory);
     store.stageFile(writeFile(store, createInfo(1), false));
