@@ -344,7 +344,7 @@ paths:
         - name: Sowatch-Follower-State
           in: header
           description: >-
-            JSON with the stored position and revocation_version, which it confirms; without it, the poll's position does.
+            JSON with the stored position, revocation_version and diverged_hashes, which it confirms; without it, the poll's position does.
             An account service adds a random instance_id, and at first the previous_instance_ids that it replaces.
           schema: {type: string}
       x-access: account

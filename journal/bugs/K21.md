@@ -6,7 +6,9 @@ From the journal of [title grants](../title-grants.md).
 
 **Fixed: `key_ring_file`.** It was accepted with a warning, although it lets the host that faces the Internet issue operators' credentials. It is now an error that names the command to run. This breaks a configuration of the first release, with an upgrade step. `TitleLifecycleTest.accountServiceRefusesTheKeyRing` fails without the fix.
 
-**Fixed: a viewer credential with a server's id locked that server out,** if the viewer reached a shard first. Account keys can issue one. Reserving the ids below 2^32 at the tracker would have refused the viewers of any custom account service that numbers them from 1. Instead a server takes the id over (`MemberRegistry.convertToServer`). A viewer that also knows the running server's incarnation can still hold a shard that has not heard that server, until the server restarts. `ShardEndpointTest.viewerCredentialWithAServersIdDoesNotLockThatServerOut` fails without the fix.
+**Fixed: a viewer credential with a server's id locked that server out,** if the viewer reached a shard first. Account keys can issue one. Reserving the ids below 2^32 at the tracker would have refused the viewers of any custom account service that numbers them from 1. Instead a server takes the id over (`MemberRegistry.convertToServer`). At first that needed another incarnation than the viewer's, so a viewer that had read the server's from a ticket still held the shard. The server's credential now suffices. `ShardEndpointTest.viewerCredentialWithAServersIdDoesNotLockThatServerOut` fails without the fix.
+
+**Not a bug: a gateway's credential can claim any viewer's address.** Only the gateway sees a browser's address, so trackers have no second witness. Its holder still needs the viewer's own credential and pass for a list.
 
 **Fixed: passes appeared in `exchange_urls`,** and so in a proxy's log, from which anyone could fetch that title for up to an hour. A header would break the released HTTPS clients, which only append to the URL. So the URL has the pass with a hash of its MAC. The exchange listener turns that back into the pass, which counts only with its viewer's credential; servers refuse it.
 

@@ -8,4 +8,8 @@ The undo was acknowledged by the restored cluster and never lost, so an earlier 
 
 **Cause.** `Revocations.undoRevocation` leaves tombstones only for the ids that the table has. The lost revocation has another id, so `restoreRevocations` finds no tombstone for it. It does not check whether the subject has been written since the restore.
 
-**Test.** `restore/returning_server_reverts_undo`.
+**Fix.** An undo stores, for its subject, the trackers' latest cold start or epoch, and a revocation's id names the one that it was written in. An undo of the current start follows every revocation of another, so such a revocation gets a tombstone when it returns. Letting every undo win was rejected: one in the backup precedes a lost revocation.
+
+**Open.** If all trackers restart at once between the undo and the follower's return, the order is unknown again, since that restart may have been a rollback. The user is then revoked, with the warning.
+
+**Tests.** `ReturnedRevocationTest`, `restore/returning_server_reverts_undo`.

@@ -157,7 +157,7 @@ public final class AdminClient implements AutoCloseable {
   /** Returns what has changed since {@code position}, or a snapshot. */
   public CatalogueUpdate pollCatalogue(String followerId, @Nullable CataloguePosition position)
       throws IOException {
-    return pollCatalogue(followerId, position, new FollowerState(position, "", null, null));
+    return pollCatalogue(followerId, position, FollowerState.fromPosition(position));
   }
 
   /** As {@link #pollCatalogue(String, CataloguePosition)}, and confirms only {@code state}. */

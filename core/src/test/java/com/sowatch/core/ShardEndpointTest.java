@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Address families, sources that share an endpoint, and the servers of descriptors. */
 class ShardEndpointTest {
@@ -211,11 +213,12 @@ class ShardEndpointTest {
         .containsOnly(holderId);
   }
 
-  @Test
-  void viewerCredentialWithAServersIdDoesNotLockThatServerOut() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void viewerCredentialWithAServersIdDoesNotLockThatServerOut(boolean hasSameIncarnation) {
     ScriptedClient viewer = fixture.addPeer(0, 1, 0, 50);
     var server = new ScriptedClient(fixture, viewer.peerId, Role.SERVER, 0);
-    server.incarnation = 2;
+    server.incarnation = hasSameIncarnation ? viewer.incarnation : 2;
 
     assertThat(server.sendHeartbeat().refusal())
         .satisfiesAnyOf(

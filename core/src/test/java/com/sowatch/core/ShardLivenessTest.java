@@ -302,9 +302,9 @@ class ShardLivenessTest {
   }
 
   @Test
-  void viewerCannotBecomeAServer() {
-    ScriptedClient peer = fixture.addPeer(0, 5, 0, 50);
-    peer.moveTo(Role.SERVER, 0);
+  void viewerCannotTakeTheIdOfAServer() {
+    ScriptedClient peer = fixture.addServer(0, 5);
+    peer.moveTo(Role.VIEWER, 0);
     assertThat(peer.sendHeartbeat().refusal().reason()).isEqualTo(RefusalReason.INVALID);
   }
 

@@ -248,6 +248,27 @@ class DivergedCatalogueTest {
   }
 
   @Test
+  void followerThatHasAReportedDeletionIsNotNamedAfterEightOthers() throws Exception {
+    publishTitle("film", "film");
+    Path backup = createBackup();
+    single.runner.runCommand("title", "delete", "film");
+    try (var _ = startServer()) {
+      await().atMost(TIMEOUT).until(() -> CatalogueFile.findHighestRecord(content).isPresent());
+    }
+    var lostRecords = single.client.pollCatalogue("server-9", null).records();
+    single.restoreBackup(backup);
+    for (int i = 0; i < 8; i++) {
+      single.client.reportDivergedRecords("account-" + i, lostRecords);
+    }
+    single.client.pollCatalogue("server-1", null);
+    assertThat(listUnconfirmedIds()).containsExactly("server-1");
+
+    startServer();
+
+    await().atMost(TIMEOUT).until(this::listUnconfirmedIds, List::isEmpty);
+  }
+
+  @Test
   void publicationSkipsTheIdsOfAStoppedServersDivergedTitles() throws Exception {
     publishTitle("film", "film");
     try (var _ = startServer()) {

@@ -85,7 +85,9 @@ final class MemberLifecycle {
   }
 
   /** Discards what a viewer with a server's id has reported. Its leases stay until they end. */
-  void convertToServer(int member) {
+  void convertToServer(int member, long serverIncarnation) {
+    // Tickets reveal that incarnation, and the viewer's sequence must not supersede the server's.
+    sessions.setIncarnation(member, ~serverIncarnation);
     caches.forgetPeer(member);
     swarms.removeFromIndexes(member);
     deleteRecords(member);

@@ -156,12 +156,9 @@ public final class Shard {
     observer.onExchange(sender, exchange, paceMs, nowMs);
     advanceTime(nowMs);
     int known = members.findMember(sender.getPeerId());
-    if (known != NONE
-        && !members.isServer(known)
-        && sender.getRole() == Role.SERVER
-        && tables.sessions.getIncarnation(known) != exchange.incarnation()) {
+    if (known != NONE && !members.isServer(known) && sender.getRole() == Role.SERVER) {
       // The account service can issue any id, but must not be able to lock a server out.
-      services.lifecycle.convertToServer(known);
+      services.lifecycle.convertToServer(known, exchange.incarnation());
       guard.resetRate(known);
     }
     if (!validator.isValid(known, sender, exchange)) {

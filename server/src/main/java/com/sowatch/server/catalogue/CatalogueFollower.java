@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -281,7 +282,20 @@ public final class CatalogueFollower implements AutoCloseable {
         stored == null ? null : stored.position(),
         revocationVersion.get(),
         ids.isEmpty() ? null : ids.getFirst(),
-        ids.isEmpty() || confirmedPollNumber > 0 ? null : ids.subList(1, ids.size()));
+        ids.isEmpty() || confirmedPollNumber > 0 ? null : ids.subList(1, ids.size()),
+        stored == null ? null : hashDivergedWithdrawals(stored));
+  }
+
+  /** The trackers ask about the first names. */
+  private static List<Integer> hashDivergedWithdrawals(CatalogueFile.Content content) {
+    return content.inactiveRecords().stream()
+        .filter(inactive -> inactive.belongsTo(content.clusterId()))
+        .map(inactive -> inactive.signed().record())
+        .filter(record -> !record.isAvailable())
+        .sorted(Comparator.comparing(record -> record.entry().name()))
+        .limit(FollowerState.MAX_HASH_COUNT)
+        .map(FollowerState::hashRecord)
+        .toList();
   }
 
   private static boolean continuesHistory(CatalogueUpdate update) {

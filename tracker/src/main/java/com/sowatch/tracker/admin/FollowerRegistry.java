@@ -1,7 +1,10 @@
 package com.sowatch.tracker.admin;
 
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.CatalogueStatus.UnconfirmedFollower;
@@ -65,8 +68,13 @@ public final class FollowerRegistry {
       long confirmedSequence,
       long lastPollEpochSecond,
       @Nullable Long revocationSequence,
-      @Nullable String address) {
-    static final Entry NONE = new Entry(0, 0, null, null);
+      @Nullable String address,
+      @Nullable List<Integer> divergedHashes) {
+    static final Entry NONE = new Entry(0, 0, null, null, null);
+
+    List<Integer> getDivergedHashes() {
+      return Objects.requireNonNullElse(divergedHashes, List.of());
+    }
 
     long getRevocationSequence() {
       return Objects.requireNonNullElse(revocationSequence, 0L);
@@ -136,7 +144,8 @@ public final class FollowerRegistry {
                   Math.max(old.confirmedSequence, findSequence(poll)),
                   now.getEpochSecond(),
                   Math.max(old.getRevocationSequence(), findRevocationSequence(poll)),
-                  poll.state.instanceId() == null ? null : poll.address);
+                  poll.state.instanceId() == null ? null : poll.address,
+                  poll.state.divergedHashes());
           draft.putValue(poll.formatKey(), Json.toText(entry));
         }
         return true;
@@ -177,12 +186,20 @@ public final class FollowerRegistry {
     if (withdrawals.isEmpty() && reportedNames.isEmpty() && revocationSequence == 0) {
       return List.of();
     }
+    Multimap<String, Integer> reportedHashes =
+        ImmutableListMultimap.copyOf(
+            Multimaps.transformValues(
+                Multimaps.filterKeys(divergence.findReportedRecords(), reportedNames::contains),
+                FollowerState::hashRecord));
     return selectFollowers(
         revocationSequence,
         (followerId, entry) ->
             Stream.concat(
                     reportedNames.stream()
-                        .filter(each -> !reporterIds.containsEntry(each, followerId)),
+                        .filter(each -> !reporterIds.containsEntry(each, followerId))
+                        .filter(each ->
+                            Collections.disjoint(
+                                reportedHashes.get(each), entry.getDivergedHashes())),
                     withdrawals.stream()
                         .filter(each -> each.getValue() > entry.confirmedSequence)
                         .map(Map.Entry::getKey))
@@ -281,6 +298,9 @@ public final class FollowerRegistry {
         || entry.getRevocationSequence()
             < Math.min(revocationSequence, findRevocationSequence(poll))
         || entry.lastPollEpochSecond < now.minus(REFRESH_INTERVAL).getEpochSecond()
+        || !entry
+            .getDivergedHashes()
+            .equals(Objects.requireNonNullElse(poll.state.divergedHashes(), List.of()))
         || !findReplacedKeys(poll).isEmpty();
   }
 

@@ -168,7 +168,7 @@ public final class FollowerRoutes {
     String text = call.findRequestHeader(FollowerState.HEADER);
     try {
       FollowerState state = text == null ? null : Json.MAPPER.readValue(text, FollowerState.class);
-      return state == null ? new FollowerState(poll.position(), "", null, null) : state;
+      return state == null ? FollowerState.fromPosition(poll.position()) : state;
     } catch (JacksonException e) {
       throw new HttpError(400, "invalid " + FollowerState.HEADER + ": " + Json.describeError(e));
     }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -76,7 +77,19 @@ public final class Divergence {
    * the trackers offer, if no other follower enforces it. Reads the local copy.
    */
   public SetMultimap<String, String> findReportedWithdrawals() {
-    SetMultimap<String, String> followerIds = HashMultimap.create();
+    return collectReportedWithdrawals(DivergedRecord::followerIds);
+  }
+
+  /**
+   * As {@link #findReportedWithdrawals}, for the records, which name only their first reporters.
+   */
+  public SetMultimap<String, TitleRecord> findReportedRecords() {
+    return collectReportedWithdrawals(lost -> List.of(lost.signed().record()));
+  }
+
+  private <T> SetMultimap<String, T> collectReportedWithdrawals(
+      Function<DivergedRecord, List<T>> selector) {
+    SetMultimap<String, T> valuesByName = HashMultimap.create();
     for (DivergedRecord lost : index.listPendingRecords()) {
       TitleRecord record = lost.signed().record();
       String name = record.isAvailable() ? null : findOwnName(lost.getName());
@@ -90,10 +103,10 @@ public final class Divergence {
                       index.listDivergedRecords(name).stream()
                           .filter(DivergedRecord::isPending)
                           .toList()))) {
-        followerIds.putAll(name, lost.followerIds());
+        valuesByName.putAll(name, selector.apply(lost));
       }
     }
-    return followerIds;
+    return valuesByName;
   }
 
   /** Reads the local copy. */

@@ -10,6 +10,7 @@ import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.RevokedSubjects;
 import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.shard.DataPlane;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,9 @@ public final class Revocations {
   private static final String STORED_SEQUENCE_KEY = "revocations/stored-sequence";
   private static final String ACTIVE_PREFIX = "revocations/active/";
   private static final String TOMBSTONE_PREFIX = "revocations/undone/";
+
+  /** By subject, the {@link ColdStartDetector#START_KEY start} in which it was last undone. */
+  private static final String UNDO_START_PREFIX = "revocations/undo-start/";
 
   private record Head(long sequence, String writeId) {}
 
@@ -88,17 +92,19 @@ public final class Revocations {
         }
         // A new id outlasts any lost undo of the earlier ones.
         endEntries(draft, own, "");
-        putEntry(
-            draft, new Entry(UUID.randomUUID().toString(), subject, false, advanceHead(draft)));
+        String id = UUID.randomUUID() + readStart(draft);
+        putEntry(draft, new Entry(id, subject, false, advanceHead(draft)));
       }
       return true;
     });
   }
 
-  /** Ends the revocation of {@code subject}, if it has one. */
+  /** Ends the revocations of {@code subject}, also lost ones that a follower has yet to return. */
   public void undoRevocation(WriteGuard guard, String subject) throws InterruptedException {
+    checkStart();
     store.runTransaction(draft -> {
       if (draft.claimSubject(guard, "revocation/" + subject)) {
+        draft.putValue(UNDO_START_PREFIX + subject, readStart(draft));
         List<Entry> own = selectEntries(readEntries(draft), subject);
         if (!own.isEmpty()) {
           var undo = new Undo(RevokedSubjects.listStateIds(subject), advanceHead(draft));
@@ -181,14 +187,21 @@ public final class Revocations {
       return;
     }
     store.getFeatureVersion().completeUpgrade();
+    checkStart();
     List<Revocation> restored =
         store.runTransaction(draft -> {
-          List<Revocation> lost =
-              missing.stream()
-                  .filter(each ->
-                      draft.getValue(ACTIVE_PREFIX + each.id()) == null
-                          && draft.getValue(TOMBSTONE_PREFIX + each.id()) == null)
-                  .toList();
+          List<Revocation> lost = new ArrayList<>();
+          for (Revocation each : missing) {
+            if (draft.getValue(ACTIVE_PREFIX + each.id()) != null
+                || draft.getValue(TOMBSTONE_PREFIX + each.id()) != null) {
+              continue;
+            }
+            if (precedesUndo(draft, each)) {
+              draft.putValue(TOMBSTONE_PREFIX + each.id(), "");
+            } else {
+              lost.add(each);
+            }
+          }
           if (!lost.isEmpty()) {
             long sequence = advanceHead(draft);
             lost.forEach(
@@ -200,6 +213,23 @@ public final class Revocations {
       LOGGER.warn(
           "A follower has returned {} revocations that the trackers had lost", restored.size());
     }
+  }
+
+  /** An undo since the trackers' latest start follows every revocation of another start. */
+  private static boolean precedesUndo(ControlStore.Draft draft, Revocation revocation) {
+    String start = readStart(draft);
+    return start.equals(draft.getValue(UNDO_START_PREFIX + revocation.subject()))
+        && !revocation.id().endsWith(start);
+  }
+
+  private void checkStart() throws InterruptedException {
+    store.confirmCopy();
+    store.getColdStartDetector().checkStart(store);
+  }
+
+  /** Returns the suffix of the ids of revocations since the latest cold start or epoch. */
+  private static String readStart(ControlStore.Draft draft) {
+    return "@" + draft.getValue(ColdStartDetector.START_KEY);
   }
 
   private void recordStoredCopy(Head head) throws InterruptedException {
