@@ -35,7 +35,7 @@ final class CacheWriter {
   private static final int LIMIT_STEP_DIVISOR = 64;
 
   /** No reader waits longer for a write, since the disk may hang. */
-  private static final int WRITE_TIMEOUT_MS = 3_000;
+  static final int WRITE_TIMEOUT_MS = 3_000;
 
   private final PieceCache cache;
   private final Runnable stateRestorer;

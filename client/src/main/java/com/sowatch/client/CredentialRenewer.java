@@ -29,7 +29,7 @@ final class CredentialRenewer extends RenewalTask {
   private static final long MIN_RENEWAL_SPACING_MS = Timing.LEASE_MS;
 
   private final AccountClient account;
-  private final StateDirectory state;
+  private final StateWriter stateWriter;
   private final long storedPeerId;
   private final boolean isRestart;
   private final ReentrantLock renewalLock = new ReentrantLock();
@@ -45,7 +45,7 @@ final class CredentialRenewer extends RenewalTask {
       throws IOException {
     super("the credential", clockMs);
     this.account = account;
-    this.state = state;
+    stateWriter = new StateWriter(state);
     Credential previous = state.readCredential();
     current = fetchCredential(previous);
     storedPeerId = getPeerId();
@@ -157,7 +157,7 @@ final class CredentialRenewer extends RenewalTask {
     }
     // A new id may be another cluster's. Without it, the next start resets the stored state.
     if (peerId == storedPeerId) {
-      state.writeCredential(getCredential());
+      stateWriter.writeCredential(getCredential());
     }
   }
 

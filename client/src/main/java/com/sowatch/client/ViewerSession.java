@@ -34,7 +34,6 @@ import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.StoredPiece;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.Objects;
 import java.util.Optional;
@@ -60,7 +59,7 @@ final class ViewerSession
 
   final DiagnosticsCollector diagnostics;
   private final ViewerBuilder options;
-  private final StateDirectory state;
+  private final StateWriter stateWriter;
   private final PieceCache cache;
   private final CredentialRenewer credentials;
   private final ViewerListener listener;
@@ -111,7 +110,7 @@ final class ViewerSession
       ViewerListener listener)
       throws IOException {
     this.options = options;
-    this.state = state;
+    stateWriter = new StateWriter(state);
     this.cache = cache;
     this.credentials = credentials;
     grantedPeerId = credentials.getPeerId();
@@ -421,14 +420,7 @@ final class ViewerSession
   /** Blocks the event loop for one sync in each map version; the list is not used if it fails. */
   @Override
   public void persistMapVersion(long mapVersion) {
-    try {
-      state.writeMapVersion(mapVersion);
-    } catch (IOException e) {
-      if (damageThrottle.tryAcquire()) {
-        LOGGER.warn("Using servers until map version {} is stored: {}", mapVersion, e.toString());
-      }
-      throw new UncheckedIOException("cannot store map version " + mapVersion, e);
-    }
+    stateWriter.writeMapVersion(mapVersion);
   }
 
   @Override

@@ -13,10 +13,10 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * Fetches for any number of readers. Awaited pieces come first, in the order of the reads; then
- * each {@link ReadStream}'s next pieces, by their playback times. No read of blocks waits for the
- * end of another's piece. A job that is no longer needed keeps its bytes, in case a reader returns.
- * With block hashes, a job starts at its reader's block, and {@link ReadAheadPolicy} decides
- * whether it ends with the read. See journal/read-scheduling.md.
+ * each {@link ReadStream}'s next pieces, by their playback times. A job that is no longer needed
+ * keeps its bytes, in case a reader returns. With block hashes, a job starts at its reader's block,
+ * and {@link ReadAheadPolicy} decides whether it ends with the read. See
+ * journal/read-scheduling.md.
  */
 final class ReaderQueue extends JobQueue {
   private static final Comparator<PieceJob> URGENCY_ORDER =
@@ -55,12 +55,6 @@ final class ReaderQueue extends JobQueue {
 
   private static final int START_BURST_MS = START_SPACING_MS;
 
-  /**
-   * A reader waits this long for other readers' transfers. It then runs beside them, or ends the
-   * one in its own piece.
-   */
-  private static final int MAX_SHARED_WAIT_MS = 1_000;
-
   /** While a lingering transfer runs, its first block is noticed within this time. */
   private static final int LINGER_POLL_INTERVAL_MS = 40;
 
@@ -72,9 +66,8 @@ final class ReaderQueue extends JobQueue {
   private final ReadAheadPolicy readAhead;
   private final ObjLongConsumer<PieceJob> transferCanceller;
   private final ParallelismProbe probe;
-
+  private final ReadAdmission admission;
   private final int peakFactor;
-
   private final SuspendedJobs suspendedJobs = new SuspendedJobs();
 
   private int slotCount = 1;
@@ -102,7 +95,7 @@ final class ReaderQueue extends JobQueue {
     streams = new ReadStreams(tracks, title.pieceBytes());
     readAhead = new ReadAheadPolicy(title, tracks, memory, link);
     probe = new ParallelismProbe(link);
-
+    admission = new ReadAdmission(jobs, memory, link, this::interruptJob);
     peakFactor = tracks.size() > 1 ? RENDITION_PEAK_FACTOR : FILE_PEAK_FACTOR;
   }
 
@@ -140,7 +133,7 @@ final class ReaderQueue extends JobQueue {
     if (!job.isIdle()
         && memory.canVerifyBlocks(stream.piece)
         && link.estimateTimeMs(job.countBytesBefore(offset, memory))
-            > (job.isAwaited() ? MAX_SHARED_WAIT_MS : MAX_QUEUE_MS)) {
+            > (job.isAwaited() ? ReadAdmission.MAX_SHARED_WAIT_MS : MAX_QUEUE_MS)) {
       interruptJob(job, nowMs);
     }
     if (job.isIdle()) {
@@ -269,7 +262,7 @@ final class ReaderQueue extends JobQueue {
       return false;
     }
     if (job.isOnDemand() || job.isAwaited()) {
-      return admitRead(job, nowMs);
+      return admission.admitRead(job, slotCount, nowMs);
     }
     PieceJob firstWaiting = findWaitingJob();
     if (link.getTransferCount() < prefetchCount
@@ -281,59 +274,6 @@ final class ReaderQueue extends JobQueue {
     job.setPlaybackTimeMs(Math.max(job.getPlaybackTimeMs(), nowMs));
     job.restartWait(nowMs);
     return false;
-  }
-
-  /** A player's requests on demand overlap at once, as they would at a web server. */
-  private boolean admitRead(PieceJob job, long nowMs) {
-    if (job.isOnDemand() && nowMs < ReadOrder.findAdmissionMs(job, jobs, link)) {
-      return false;
-    }
-    boolean isOverdue = nowMs >= findOverdueMs(job);
-    int maxCount = job.isOnDemand() || isOverdue ? Limits.MAX_LIST_SIZE : slotCount;
-    for (int i = jobs.size() - 1; i >= 0 && link.getTransferCount() >= maxCount; i--) {
-      PieceJob other = jobs.get(i);
-      // Only a later read shows that an abandoned one will not be repeated.
-      boolean mayBeRepeated =
-          other.isLingering(nowMs) && other.getAbandonedMs() > job.getWaitingSinceMs();
-      if (job.isAwaited() && !other.isAwaited() && !mayBeRepeated) {
-        interruptJob(other, nowMs);
-      }
-    }
-    if (isOverdue && link.getTransferCount() >= maxCount) {
-      preemptTransfer(job, nowMs);
-    }
-    return link.getTransferCount() < maxCount;
-  }
-
-  /**
-   * Whole pieces are of no use before their ends, so sharing the link would only delay them all.
-   */
-  private long findOverdueMs(PieceJob job) {
-    return job.isAwaited() && job.isIdle() && memory.canVerifyBlocks(job.getPiece())
-        ? job.getWaitingSinceMs() + MAX_SHARED_WAIT_MS
-        : Long.MAX_VALUE;
-  }
-
-  /**
-   * More readers than transfers are served round-robin: if {@code job} has queued longest, it ends
-   * a transfer that has delivered blocks for a piece's deadline.
-   */
-  private void preemptTransfer(PieceJob job, long nowMs) {
-    PieceJob preempted = null;
-    for (PieceJob other : jobs) {
-      Attempt attempt = other.getAttempt();
-      if (findOverdueMs(other) < findOverdueMs(job)) {
-        return;
-      }
-      if (attempt != null
-          && attempt.getProgressBytes() > Title.BLOCK_BYTES
-          && nowMs - attempt.getStartMs() >= Timing.PIECE_DEADLINE_MS) {
-        preempted = other;
-      }
-    }
-    if (preempted != null) {
-      interruptJob(preempted, nowMs);
-    }
   }
 
   @Override
@@ -470,7 +410,7 @@ final class ReaderQueue extends JobQueue {
     int awaitedCount = 0;
     long nextMs = Long.MAX_VALUE;
     for (PieceJob job : jobs) {
-      long overdueMs = findOverdueMs(job);
+      long overdueMs = admission.findOverdueMs(job);
       nextMs = Math.min(nextMs, overdueMs > nowMs ? overdueMs : Long.MAX_VALUE);
       if (job.isOnDemand()) {
         long admissionMs = ReadOrder.findAdmissionMs(job, jobs, link);
