@@ -2,7 +2,7 @@
 the replaced title, also while the control group has no quorum.
 
 Two of six trackers are killed, so that the title's shard keeps its quorum. The successor's only
-server then starts, one tracker locates the name, and the server is killed. With --control, no
+server then starts, one tracker locates the name, and the server loses the file. With --control, no
 tracker is killed.
 """
 
@@ -13,7 +13,6 @@ from harness.waiting import SetupError, require_condition, wait_until
 from topology import start_cluster
 
 TITLE_BYTES = 300_000
-SILENCE_SECONDS = 25
 MAX_NAME_COUNT = 8
 
 
@@ -52,8 +51,8 @@ def check_name():
     first, second, *_ = cluster.list_running_trackers()
     server.start_process()
     wait_until(lambda: locate_title_id(first, name) == old_id + 1, "the successor")
-    server.stop_process()
-    time.sleep(SILENCE_SECONDS)
+    (server.content_directory / f"{old_id + 1}.title").unlink()
+    wait_until(lambda: locate_title_id(first, name) is None, "the loss of the successor's file")
     has_server = locate_title_id(second, name, f"&id={old_id}") == old_id
     require_condition(has_server, "the replaced title has no server")
     title_id = locate_title_id(second, name)
