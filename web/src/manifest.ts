@@ -48,8 +48,10 @@ export class Manifest {
     this.filesByPath = new Map(this.files.map((file) => [file.path.normalize(), file]));
   }
 
+  /** The playlists of a title on S3 may have a plus sign for each space. */
   findFile(path: string): TitleFile | undefined {
-    return this.filesByPath.get(path.normalize());
+    const key = path.normalize();
+    return this.filesByPath.get(key) ?? this.filesByPath.get(key.replaceAll("+", " "));
   }
 
   /** Returns the files with bytes from `start` to before `end`. Those between files are zeros. */

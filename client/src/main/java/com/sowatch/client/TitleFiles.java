@@ -56,9 +56,12 @@ public final class TitleFiles {
     return index.listEntries().stream().map(TitleFiles::describeEntry).toList();
   }
 
-  /** Looks up a path that is not percent-encoded, or else a canonically equivalent one. */
+  /**
+   * Looks up a path that is not percent-encoded, or else a canonically equivalent one, or else one
+   * with spaces for its plus signs.
+   */
   public Optional<TitleFile> findFile(String path) throws IOException {
-    return index.findEntry(path).map(TitleFiles::describeEntry);
+    return findEntry(path).map(TitleFiles::describeEntry);
   }
 
   /**
@@ -78,7 +81,7 @@ public final class TitleFiles {
    */
   public SeekableByteChannel openFile(String path, long endPosition) throws IOException {
     Arguments.checkRange("endPosition", endPosition, 0, Long.MAX_VALUE);
-    FileIndex.Entry entry = index.findEntry(path).orElseThrow(() -> new NoSuchFileException(path));
+    FileIndex.Entry entry = findEntry(path).orElseThrow(() -> new NoSuchFileException(path));
     long tailBytes = Math.min(endPosition - entry.head().remaining(), entry.tailLength());
     SeekableByteChannel channel =
         new TitleFileChannel(entry, titleChannelFactory.apply(entry.tailOffset() + tailBytes));
@@ -88,6 +91,12 @@ public final class TitleFiles {
       channel.close();
       throw e;
     }
+  }
+
+  /** The playlists of a title on S3 may have a plus sign for each space. */
+  private Optional<FileIndex.Entry> findEntry(String path) throws IOException {
+    Optional<FileIndex.Entry> entry = index.findEntry(path);
+    return entry.isEmpty() && path.contains("+") ? index.findEntry(path.replace('+', ' ')) : entry;
   }
 
   private static TitleFile describeEntry(FileIndex.Entry entry) {

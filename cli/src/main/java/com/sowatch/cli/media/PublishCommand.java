@@ -14,6 +14,7 @@ import com.sowatch.server.media.TitleSource;
 import com.sowatch.server.publishing.OriginPublisher;
 import com.sowatch.server.publishing.PublishRequest;
 import com.sowatch.server.publishing.Publisher;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -115,6 +116,13 @@ public final class PublishCommand implements Callable<Integer> {
     if (sources.stream().anyMatch(OriginOptions::isUrl)) {
       publishUrl(retention);
       return 0;
+    }
+    // Any later error would quote the query, which may be a secret.
+    if (sources.stream()
+        .anyMatch(source -> source.matches("(?s).*\\?.*=.*") && !new File(source).exists())) {
+      throw new IllegalArgumentException(
+          "an argument has a query, but is no file and no URL; a URL begins with http:// or"
+              + " https://");
     }
     origin.checkUnused();
     Path contentDirectory = content.requireDirectory();

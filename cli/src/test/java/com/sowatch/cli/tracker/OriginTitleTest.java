@@ -26,7 +26,6 @@ import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.server.account.AccountService;
 import com.sowatch.source.http.ByteRange;
 import com.sowatch.source.runtime.CloseStack;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -395,7 +394,6 @@ class OriginTitleTest {
   }
 
   @Test
-  @ExpectedFailure("published-page")
   void signInPageIsNotPublishedAsASegment() {
     files.put(formatSegmentPath(0), "<!doctype html>\n<title>Sign in</title>".getBytes(UTF_8));
 

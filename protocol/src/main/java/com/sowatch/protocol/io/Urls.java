@@ -4,6 +4,7 @@ import java.net.URI;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -19,16 +20,50 @@ public final class Urls {
       Pattern.compile(
           "([A-Za-z][A-Za-z0-9+.-]{0,15}://)(?:[^\\s/?#]*@)?([^\\s/?#]*)(?:[/?#](?:\\S*[^\\s'\"),;:.])?)?");
 
+  private static final Pattern UNDERSCORE_AUTHORITY_PATTERN =
+      Pattern.compile("(?=.*_)(\\w[\\w.-]*)(?::([0-9]{1,5}))?");
+
   private static final Pattern WORD_SEPARATOR = Pattern.compile("[^\\p{L}\\p{N}]+");
 
   private Urls() {}
 
   /** Returns {@code SCHEME://HOST[:PORT]}, or a placeholder if {@code url} has no host. */
   public static String formatOrigin(URI url) {
-    if (url.getScheme() == null || url.getHost() == null) {
+    if (url.getScheme() == null || parseHost(url).isEmpty()) {
       return "a URL without a scheme or a valid host";
     }
-    return url.getScheme() + "://" + url.getHost() + (url.getPort() < 0 ? "" : ":" + url.getPort());
+    int port = parsePort(url);
+    return url.getScheme() + "://" + parseHost(url) + (port < 0 ? "" : ":" + port);
+  }
+
+  /** Like {@link URI#getHost}, which refuses a name with an underscore. Empty for no host. */
+  public static String parseHost(URI url) {
+    if (url.getHost() != null) {
+      return url.getHost();
+    }
+    Matcher authority = matchAuthority(url);
+    return authority.matches() ? authority.group(1) : "";
+  }
+
+  /** Like {@link URI#getPort}, for the hosts of {@link #parseHost}. */
+  public static int parsePort(URI url) {
+    if (url.getHost() != null) {
+      return url.getPort();
+    }
+    Matcher authority = matchAuthority(url);
+    return authority.matches() && authority.group(2) != null
+        ? Integer.parseInt(authority.group(2))
+        : -1;
+  }
+
+  public static boolean hasEqualOrigin(URI first, URI second) {
+    return removeDefaultPort(formatOrigin(first))
+        .equalsIgnoreCase(removeDefaultPort(formatOrigin(second)));
+  }
+
+  private static Matcher matchAuthority(URI url) {
+    return UNDERSCORE_AUTHORITY_PATTERN.matcher(
+        Objects.requireNonNullElse(url.getRawAuthority(), ""));
   }
 
   /** Returns {@code SCHEME://HOST[:PORT]} without its scheme's default port. */

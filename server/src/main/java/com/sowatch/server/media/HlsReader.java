@@ -4,17 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.protocol.io.Json;
 import com.sowatch.server.media.TitleBuilder.Rendition;
-import io.lindstrom.m3u8.model.AlternativeRendition;
-import io.lindstrom.m3u8.model.ByteRange;
-import io.lindstrom.m3u8.model.MasterPlaylist;
-import io.lindstrom.m3u8.model.MediaPlaylist;
-import io.lindstrom.m3u8.model.MediaSegment;
-import io.lindstrom.m3u8.model.PlaylistType;
-import io.lindstrom.m3u8.model.SegmentMap;
-import io.lindstrom.m3u8.model.Variant;
-import io.lindstrom.m3u8.parser.MasterPlaylistParser;
-import io.lindstrom.m3u8.parser.MediaPlaylistParser;
-import io.lindstrom.m3u8.parser.ParsingMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -24,10 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import tools.jackson.databind.JsonNode;
@@ -36,7 +23,6 @@ import tools.jackson.databind.JsonNode;
 final class HlsReader {
   private static final Pattern MASTER_PATTERN = Pattern.compile("(?m)^\\s*#EXT-X-STREAM-INF:");
 
-  /** The parser skips unknown tags, and keeps only the last of a segment's keys. */
   private static final Pattern URI_ATTRIBUTE_PATTERN =
       Pattern.compile("(?:URI|X-ASSET-LIST)\\s*=\\s*(?:\"([^\"]*)\"|([^,]*))");
 
@@ -53,15 +39,18 @@ final class HlsReader {
   private static final Pattern PLAYLIST_TAG_PATTERN =
       Pattern.compile("#EXT-X-(I-FRAME|IMAGE)-STREAM-INF:");
 
-  /** Blank lines, comments and dates name no file, and the parser refuses some valid ones. */
-  private static final Pattern IGNORED_LINE_PATTERN =
-      Pattern.compile("$|#(?!EXT)|#EXT-X-(PROGRAM-DATE-TIME|DEFINE):");
+  /** Blank lines, comments and definitions name no file. */
+  private static final Pattern IGNORED_LINE_PATTERN = Pattern.compile("$|#(?!EXT)|#EXT-X-DEFINE:");
 
-  /** These may also name a file, so only the parser does not see them. */
-  private static final Pattern DATE_RANGE_PATTERN = Pattern.compile("(?m)^#EXT-X-DATERANGE:.*\n?");
+  /** The key file of another format than the default may be a document. */
+  private static final Pattern KEY_FORMAT_PATTERN = Pattern.compile("KEYFORMAT=(?!\"?identity)");
 
   private static final Pattern DEFINE_ATTRIBUTE_PATTERN = Pattern.compile("([A-Z]+)=\"([^\"]*)\"");
   private static final Pattern VARIABLE_PATTERN = Pattern.compile("\\{\\$([\\w-]+)}");
+
+  private static final String NO_MEDIA_MESSAGE =
+      "the playlist has no segment and no variant (#EXT-X-STREAM-INF); ffmpeg omits a variant whose"
+          + " bitrate it does not know, so give it -b:v or -b:a";
 
   private final PackageFiles directory;
   private final TitleBuilder builder;
@@ -80,6 +69,13 @@ final class HlsReader {
     return MASTER_PATTERN.matcher(readText(path)).find();
   }
 
+  /** Throws if the playlist names neither a segment nor a variant. */
+  void checkNotEmpty(String path) throws IOException {
+    if (readText(path).lines().map(String::strip).noneMatch(HlsReader::isUriLine)) {
+      throw new IOException("in " + PackageDirectory.quoteText(path) + ": " + NO_MEDIA_MESSAGE);
+    }
+  }
+
   void readEntryPlaylist(String path) throws IOException {
     readPlaylist(path, true);
   }
@@ -93,23 +89,26 @@ final class HlsReader {
     try {
       Map<String, String> variables = readVariables(text, isEntry ? Map.of() : entryVariables);
       entryVariables = isEntry ? variables : entryVariables;
-      String trimmedText =
+      List<String> lines =
           text.lines()
               .map(String::strip)
               .filter(line -> !IGNORED_LINE_PATTERN.matcher(line).lookingAt())
               .map(line -> substituteVariables(line, variables))
-              .collect(Collectors.joining("\n"));
-      String parsedText = DATE_RANGE_PATTERN.matcher(trimmedText).replaceAll("");
+              .toList();
+      if (lines.isEmpty() || !lines.getFirst().startsWith("#EXTM3U")) {
+        throw new IOException("the first line is not #EXTM3U, so the file is no HLS playlist");
+      }
       if (!MASTER_PATTERN.matcher(text).find()) {
-        addSegments(path, new MediaPlaylistParser(ParsingMode.LENIENT).readPlaylist(parsedText));
+        checkMediaPlaylist(lines);
+        HlsSegments.addSegments(directory, builder.addRendition(), path, lines);
       } else if (isEntry) {
-        addRenditions(path, new MasterPlaylistParser(ParsingMode.LENIENT).readPlaylist(parsedText));
+        addRenditions(path, lines);
       } else {
         throw new IOException("expected a media playlist, not a master playlist");
       }
-      addAttributeFiles(path, trimmedText);
+      addAttributeFiles(path, lines);
     } catch (IOException | RuntimeException e) {
-      // The parser reports bad input with several unchecked exceptions.
+      // Limits and the JSON parser report bad input with unchecked exceptions.
       throw new IOException(
           "in " + PackageDirectory.quoteText(path) + ": " + PackageReader.describeFailure(e), e);
     }
@@ -149,48 +148,47 @@ final class HlsReader {
             Matcher.quoteReplacement(variables.getOrDefault(match.group(1), match.group())));
   }
 
-  private void addRenditions(String path, MasterPlaylist master) throws IOException {
-    List<String> uris = new ArrayList<>(master.variants().stream().map(Variant::uri).toList());
-    for (AlternativeRendition rendition : master.alternativeRenditions()) {
-      rendition.uri().ifPresent(uris::add);
+  private void addRenditions(String path, List<String> lines) throws IOException {
+    List<String> uris = new ArrayList<>(lines.stream().filter(HlsReader::isUriLine).toList());
+    if (lines.stream().filter(line -> MASTER_PATTERN.matcher(line).find()).count() > uris.size()) {
+      throw new IOException("an #EXT-X-STREAM-INF has no URI, so the playlist is incomplete");
+    }
+    for (String line : lines) {
+      if (line.startsWith("#EXT-X-MEDIA:")) {
+        uris.addAll(listAttributeUris(line));
+      }
     }
     for (String uri : uris) {
       readPlaylist(directory.resolveReference(path, uri), false);
     }
   }
 
-  private void addSegments(String path, MediaPlaylist playlist) throws IOException {
-    if (playlist.ongoing() && !playlist.playlistType().equals(Optional.of(PlaylistType.VOD))) {
+  private static void checkMediaPlaylist(List<String> lines) throws IOException {
+    if (lines.stream().noneMatch(HlsReader::isUriLine)) {
+      throw new IOException(NO_MEDIA_MESSAGE);
+    }
+    // The type VOD is no substitute, since a truncated playlist has it too.
+    if (!lines.contains("#EXT-X-ENDLIST")) {
       throw new IOException("#EXT-X-ENDLIST is missing, so the playlist is live or incomplete");
-    }
-    if (playlist.mediaSegments().isEmpty()) {
-      throw new IOException("the playlist has no segment");
-    }
-    Rendition rendition = builder.addRendition();
-    long endOffset = 0;
-    for (MediaSegment segment : playlist.mediaSegments()) {
-      if (segment.segmentMap().isPresent()) {
-        SegmentMap map = segment.segmentMap().get();
-        rendition.addHead(
-            directory.resolveReference(path, map.uri()), getEndOffset(map.byteRange(), 0));
-      }
-      String segmentPath = directory.resolveReference(path, segment.uri());
-      endOffset = getEndOffset(segment.byteRange(), endOffset);
-      if (!segment.gap()) {
-        long startOffset = endOffset - segment.byteRange().map(ByteRange::length).orElse(0L);
-        rendition.addSegment(segmentPath, startOffset, endOffset, segment.duration());
-      }
     }
   }
 
+  private static boolean isUriLine(String line) {
+    return !line.isEmpty() && !line.startsWith("#");
+  }
+
   /** Adds keys, session data, partial segments, and I-frame and thumbnail playlists. */
-  private void addAttributeFiles(String path, String text) throws IOException {
+  private void addAttributeFiles(String path, List<String> lines) throws IOException {
     Rendition extras = builder.addRendition();
-    for (String line : text.lines().toList()) {
+    for (String line : lines) {
       for (String uri : listAttributeUris(line)) {
         String namedPath = directory.resolveReference(path, uri);
         if (KEY_PATTERN.matcher(line).lookingAt()) {
-          extras.addKeyFile(namedPath);
+          extras.addKeyFile(
+              namedPath,
+              KEY_FORMAT_PATTERN.matcher(line).find() ? FileKind.AUXILIARY : FileKind.KEY);
+        } else if (line.startsWith("#EXT-X-PART:") && !builder.containsPath(namedPath)) {
+          extras.addUntimedFile(namedPath, FileKind.MEDIA);
         } else if (PLAYLIST_TAG_PATTERN.matcher(line).lookingAt()) {
           readPlaylist(namedPath, false);
         } else if (!builder.containsPath(namedPath)) {
@@ -223,7 +221,7 @@ final class HlsReader {
     }
   }
 
-  private static List<String> listAttributeUris(String line) {
+  static List<String> listAttributeUris(String line) {
     if (!line.startsWith("#EXT") || line.startsWith("#EXTINF")) {
       return List.of();
     }
@@ -235,10 +233,6 @@ final class HlsReader {
         .filter(uri -> !OPAQUE_URI_PATTERN.matcher(uri).lookingAt())
         .filter(uri -> !(allowsUrls && PackageDirectory.isRemote(uri)))
         .toList();
-  }
-
-  private static long getEndOffset(Optional<ByteRange> range, long previousEndOffset) {
-    return range.map(value -> value.offset().orElse(previousEndOffset) + value.length()).orElse(0L);
   }
 
   /** Players need UTF-8 without a byte order mark, whatever an editor has saved. */

@@ -1,47 +1,62 @@
 package com.sowatch.server.media;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.sowatch.protocol.OriginFiles;
 import com.sowatch.protocol.content.FileIndex;
+import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.server.origin.OriginReader;
+import com.sowatch.server.origin.OriginReader.Sample;
+import com.sowatch.server.origin.OriginReader.WholeFile;
+import com.sowatch.server.origin.UrlQueries;
 import com.sowatch.source.origin.OriginException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** A packager's output on an origin. The lengths of its files are requested concurrently. */
+/**
+ * A packager's output on an origin. Each reference yields a path in the title, and the URL that a
+ * player requests for it from the origin. Files are sampled concurrently.
+ */
 public final class OriginPackage implements PackageFiles {
   private static final int CONCURRENT_REQUEST_COUNT = 32;
-  private static final int SNIFFED_BYTES = 1_024;
-  private static final Pattern PLAYLIST_START_PATTERN =
-      Pattern.compile("\\uFEFF?\\s*(?:#EXTM3U|(?=<)[^\\x00]*<(?:\\w+:)?MPD[\\s>])");
-  private static final Pattern HTML_START_PATTERN =
-      Pattern.compile("(?i)\\uFEFF?\\s*(?=<)[^\\x00]*<(?:!DOCTYPE html|html|head|body)[\\s>]");
 
   private final OriginReader reader;
   private final ExecutorService executor;
+  private final PlayerRequests requests;
+  private final PlaylistRewriter rewriter = new PlaylistRewriter();
+  private final String entryPath;
   private final Map<String, Future<Long>> byteCounts = new HashMap<>();
 
-  /** Those that were redirected to another directory, until one of their files is checked. */
-  private final Set<String> redirectedPlaylistPaths = new HashSet<>();
+  /** For each file, and for each directory that is a base URL. */
+  private final Map<String, URI> playerUrlsByPath = new HashMap<>();
+
+  /** Their bytes have the rewriter's placeholders. */
+  private final Map<String, WholeFile> playlistsByPath = new HashMap<>();
+
+  /** Whether the origin reads a plus sign in a path as a space, as S3 does; null until needed. */
+  private @Nullable Boolean isPlusASpace;
 
   private OriginPackage(OriginReader reader, ExecutorService executor) {
     this.reader = reader;
     this.executor = executor;
+    requests = new PlayerRequests(reader);
+    entryPath = findFileName(reader.getUrl());
+    playerUrlsByPath.put(
+        entryPath, TitleOrigins.replaceQuery(reader.getUrl(), reader.getUrl().getRawQuery()));
   }
 
   /** Returns the decoded name of the file at {@code url}. */
@@ -53,32 +68,39 @@ public final class OriginPackage implements PackageFiles {
     return PackageReader.isPlaylist(findFileName(url));
   }
 
-  /** Throws if the single file of {@code byteCount} bytes is a playlist or a web page. */
-  public static void checkSingleFile(OriginReader reader, long byteCount) throws IOException {
-    byte[] start =
-        reader.readRange(
-            OriginFiles.forSingleFile(byteCount), 0, (int) Math.min(byteCount, SNIFFED_BYTES));
-    String text = new String(start, UTF_8);
-    if (HTML_START_PATTERN.matcher(text).lookingAt()) {
-      throw new IOException(
-          "the file on "
-              + reader
-              + " is an HTML page, such as a sign-in or an error page; expected a media file");
+  /** Returns the length of a single file. Throws if it is empty, a playlist or an error body. */
+  public static long inspectSingleFile(OriginReader reader) throws IOException {
+    Sample sample = reader.readSample(reader.getUrl());
+    if (sample.byteCount() == 0) {
+      throw new IOException("the file on " + reader + " is empty");
     }
-    if (PLAYLIST_START_PATTERN.matcher(text).lookingAt()) {
+    if (PlayerRequests.startsLikePlaylist(sample.start())) {
       throw new IOException(
           "the file on " + reader + " is a playlist, so its URL's path must end in .m3u8 or .mpd");
     }
+    checkKind("the file on " + reader, sample, FileKind.MEDIA);
+    return sample.byteCount();
   }
 
-  /** Reads the playlist at the reader's URL, and what it names. Fills the reader's queries. */
-  public static FileIndex readIndex(OriginReader reader, int pieceBytes) throws IOException {
+  /**
+   * Reads the playlist at the reader's URL, and what it names. Sets the reader's player URLs.
+   *
+   * @param isQueryPrivate whether the result must not contain the query of the reader's URL
+   */
+  public static FileIndex readIndex(OriginReader reader, int pieceBytes, boolean isQueryPrivate)
+      throws IOException {
     ExecutorService executor =
         Executors.newFixedThreadPool(
             CONCURRENT_REQUEST_COUNT, Thread.ofPlatform().daemon().factory());
     try {
-      return PackageReader.readIndex(
-          new OriginPackage(reader, executor), findFileName(reader.url()), pieceBytes);
+      var files = new OriginPackage(reader, executor);
+      FileIndex index =
+          files.rewritePlaylists(
+              PackageReader.readIndex(files, files.entryPath, pieceBytes), isQueryPrivate);
+      if (isQueryPrivate) {
+        PrivateQuery.checkAbsent(reader.getUrl(), index);
+      }
+      return index;
     } catch (UncheckedIOException | IllegalArgumentException e) {
       throw new IOException(PackageReader.describeFailure(e), e);
     } finally {
@@ -86,43 +108,55 @@ public final class OriginPackage implements PackageFiles {
     }
   }
 
-  /** A title has one file for a path, but an origin may select a file by the query. */
   @Override
   public String resolveReference(String basePath, String reference) throws IOException {
-    String path = PackageDirectory.resolveTarget(basePath, reference);
     String target = reference.strip().replaceFirst("(?s)#.*", "");
-    String query = target.replaceFirst("^[^?]*\\??", "");
-    boolean namesFile = !target.isEmpty() && !path.isEmpty() && !path.endsWith("/");
-    if (namesFile && !reader.queries().addQuery(path, query)) {
-      throw new IOException(
-          PackageDirectory.quoteText(path)
-              + " is named with different queries; each file needs a path of its own");
+    if (target.isEmpty()) {
+      return basePath;
     }
-    if (reader.dropsVersion(path)) {
-      throw new IOException(
-          PackageDirectory.quoteText(path) + " is named with a versionId; expected its path alone");
+    String path;
+    if (rewriter.hasPlaceholder(target)) {
+      PlaylistRewriter.AbsoluteReference absolute = rewriter.resolvePlaceholder(basePath, target);
+      path = PackageDirectory.resolveTarget("", absolute.relativePart());
+      target = absolute.text();
+    } else {
+      path = PackageDirectory.resolveTarget(basePath, target);
     }
+    URI url = TitleOrigins.resolveReference(getBaseUrl(basePath), target);
+    if (path.isEmpty() || path.endsWith("/")) {
+      url = TitleOrigins.replaceQuery(url, null);
+    } else if (path.contains("+") && url.getRawPath().contains("+") && isPlusASpace(path)) {
+      path = path.replace('+', ' ');
+    }
+    addPlayerUrl(path, url);
     return path;
   }
 
   @Override
   public boolean containsFile(String path) throws IOException {
     try {
-      return reader.readByteCount(path) >= 0;
+      URI url = reader.addPublishedQuery(getPlayerUrl(path));
+      return FileKind.MEDIA.findMismatch(reader.readSample(url)).isEmpty();
     } catch (OriginException e) {
       // S3 denies a missing object to a reader that may not list the bucket.
       if (e.getFault() == OriginException.Fault.MISSING
           || e.getFault() == OriginException.Fault.DENIED) {
-        return false;
+        return e.getFault() == OriginException.Fault.DENIED && containsViewerFile(path);
       }
       throw describeFailure(path, e);
     }
   }
 
   @Override
-  public void addFile(String path) throws IOException {
-    checkRedirect(path);
-    byteCounts.put(path, executor.submit(() -> reader.readByteCount(path)));
+  public void addFile(String path, FileKind kind) {
+    URI playerUrl = getPlayerUrl(path);
+    byteCounts.put(
+        path,
+        executor.submit(() -> {
+          Sample sample = requests.readSample(path, playerUrl);
+          checkKind(PackageDirectory.quoteText(path), sample, kind);
+          return sample.byteCount();
+        }));
   }
 
   @Override
@@ -153,35 +187,111 @@ public final class OriginPackage implements PackageFiles {
 
   @Override
   public byte[] readPlaylist(String path) throws IOException {
+    if (!playlistsByPath.containsKey(path)) {
+      WholeFile file = readCompletePlaylist(path);
+      URI finalEntryUrl = path.equals(entryPath) ? file.finalUrl() : getBaseUrl(entryPath);
+      byte[] bytes =
+          rewriter.insertPlaceholders(
+              file.bytes().array(), path, List.of(reader.getUrl(), finalEntryUrl));
+      playlistsByPath.put(path, new WholeFile(file.finalUrl(), ByteBuffer.wrap(bytes)));
+    }
+    return Objects.requireNonNull(playlistsByPath.get(path)).bytes().array();
+  }
+
+  /**
+   * A response without a length may end early, and a master playlist has no last tag that would
+   * show it. Only the lines are counted, since each response may have other tokens.
+   */
+  private WholeFile readCompletePlaylist(String path) throws IOException {
     try {
-      OriginReader.WholeFile file = reader.readFile(path, FileIndex.MAX_ENCODED_BYTES);
-      byte[] bytes = AbsoluteReferences.makeRelative(file.bytes().array(), path, reader.url());
-      // A redirect does not change what absolute references name.
-      if (file.isFromOtherDirectory() && file.bytes().equals(ByteBuffer.wrap(bytes))) {
-        redirectedPlaylistPaths.add(path);
+      WholeFile file = requests.readPlaylist(path, getPlayerUrl(path));
+      if (countLines(file) != countLines(requests.readPlaylist(path, getPlayerUrl(path)))) {
+        throw new IOException(
+            PackageDirectory.quoteText(path)
+                + " differs between two requests, so it is live or a response was incomplete");
       }
-      return bytes;
+      return file;
     } catch (OriginException e) {
       throw describeFailure(path, e);
     }
   }
 
-  /**
-   * Players resolve references against a playlist's URL after its redirects. The files at the URL
-   * before them are the same only if they are redirected too.
-   */
-  private void checkRedirect(String path) throws IOException {
-    if (redirectedPlaylistPaths.removeIf(
-            playlist -> path.startsWith(playlist.substring(0, playlist.lastIndexOf('/') + 1)))
-        && !reader.isRedirected(path)) {
+  private static long countLines(WholeFile file) {
+    return new String(file.bytes().array(), ISO_8859_1).lines().count();
+  }
+
+  private FileIndex rewritePlaylists(FileIndex index, boolean removesQueries) {
+    List<FileIndex.Entry> entries = new ArrayList<>();
+    for (FileIndex.Entry file : index.files()) {
+      if (byteCounts.containsKey(file.path())) {
+        entries.add(file);
+        continue;
+      }
+      byte[] bytes = new byte[file.head().remaining()];
+      file.head().get(bytes);
+      bytes = rewriter.replacePlaceholders(bytes, file.path());
+      bytes = removesQueries ? PlaylistRewriter.removeQueries(bytes, file.path()) : bytes;
+      entries.add(new FileIndex.Entry(file.path(), ByteBuffer.wrap(bytes), 0, 0));
+    }
+    return new FileIndex(index.tracks(), entries);
+  }
+
+  /** A title has one file for a path, but an origin may have one for each URL. */
+  private void addPlayerUrl(String path, URI url) throws IOException {
+    URI earlierUrl = playerUrlsByPath.computeIfAbsent(path, _ -> url);
+    if (!PlayerRequests.hasEqualPath(earlierUrl, url)) {
       throw new IOException(
           PackageDirectory.quoteText(path)
-              + " is not redirected, but its playlist is redirected to another directory; publish"
-              + " the URL that the redirect leads to");
+              + " stands for two URLs, because of a redirect or their schemes; publish the URL"
+              + " that the redirect leads to, and name each file by one URL");
+    }
+    if (!Objects.equals(earlierUrl.getRawQuery(), url.getRawQuery())) {
+      throw new IOException(
+          PackageDirectory.quoteText(path)
+              + " is named with different queries; each file needs a path of its own");
+    }
+    // S3 refuses a parameter that the signature does not cover.
+    if (reader.signsEachFile()
+        && UrlQueries.splitQuery(url.getRawQuery()).stream()
+            .anyMatch(parameter -> UrlQueries.parseName(parameter).equals("versionId"))) {
+      throw new IOException(
+          PackageDirectory.quoteText(path) + " is named with a versionId; expected its path alone");
+    }
+  }
+
+  /** Viewers encode a plus sign, so such an origin's files get paths with spaces. */
+  private boolean isPlusASpace(String path) throws IOException {
+    if (isPlusASpace == null) {
+      isPlusASpace = !containsViewerFile(path) && containsViewerFile(path.replace('+', ' '));
+    }
+    return isPlusASpace;
+  }
+
+  private boolean containsViewerFile(String path) throws IOException {
+    return requests.findSample(TitleOrigins.resolveFile(reader.getUrl(), path)).isPresent();
+  }
+
+  /** Players resolve a playlist's references against its URL after any redirects. */
+  private URI getBaseUrl(String path) {
+    WholeFile playlist = playlistsByPath.get(path);
+    return playlist != null ? playlist.finalUrl() : getPlayerUrl(path);
+  }
+
+  private URI getPlayerUrl(String path) {
+    return Objects.requireNonNull(playerUrlsByPath.get(path));
+  }
+
+  private static void checkKind(String subject, Sample sample, FileKind kind) throws IOException {
+    Optional<String> mismatch = kind.findMismatch(sample);
+    if (mismatch.isPresent()) {
+      throw new IOException(
+          "%s is %s, such as a sign-in page or an error message; expected %s"
+              .formatted(subject, mismatch.get(), kind == FileKind.KEY ? "a key" : "a media file"));
     }
   }
 
   private static IOException describeFailure(String path, Throwable cause) {
-    return new IOException(PackageDirectory.quoteText(path) + ": " + cause.getMessage(), cause);
+    String prefix = cause instanceof OriginException ? PackageDirectory.quoteText(path) + ": " : "";
+    return new IOException(prefix + cause.getMessage(), cause);
   }
 }

@@ -125,7 +125,7 @@ final class PackageDirectory implements PackageFiles {
   }
 
   @Override
-  public void addFile(String path) throws IOException {
+  public void addFile(String path, FileKind kind) throws IOException {
     Path file = locateFile(path);
     filesByPath.put(path, new LocatedFile(file, FileStamp.readStamp(file)));
   }

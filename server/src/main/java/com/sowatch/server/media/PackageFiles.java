@@ -20,7 +20,7 @@ interface PackageFiles {
   /**
    * Announces a file that the title has. An unusable one fails this call or {@link #getByteCount}.
    */
-  void addFile(String path) throws IOException;
+  void addFile(String path, FileKind kind) throws IOException;
 
   /** Returns the length of a file that was added. */
   long getByteCount(String path) throws IOException;

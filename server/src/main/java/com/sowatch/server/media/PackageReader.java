@@ -130,6 +130,9 @@ final class PackageReader {
         masters.isEmpty() && mpds.isEmpty() ? List.of(mediaPlaylists) : List.of(masters, mpds);
     for (List<String> candidates : kinds) {
       if (candidates.size() > 1) {
+        for (String path : candidates) {
+          hls.checkNotEmpty(path);
+        }
         throw new IOException(
             "it is ambiguous whether players should open %s or %s; publish that file instead"
                 .formatted(

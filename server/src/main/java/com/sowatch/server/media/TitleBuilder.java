@@ -104,7 +104,7 @@ final class TitleBuilder {
         throw new IOException(
             PackageDirectory.quoteText(path) + " has the duration " + seconds + " s");
       }
-      MediaFile file = addFile(path, endOffset);
+      MediaFile file = addFile(path, endOffset, FileKind.MEDIA);
       if (file.rendition == this) {
         statedSeconds += seconds;
       }
@@ -113,7 +113,7 @@ final class TitleBuilder {
 
     /** Adds what players need before any segment: a file up to {@code endOffset}, or 0 for all. */
     void addHead(String path, long endOffset) throws IOException {
-      MediaFile file = addFile(path, endOffset);
+      MediaFile file = addFile(path, endOffset, FileKind.MEDIA);
       long length = endOffset == 0 ? file.getByteCount() : endOffset;
       if (length <= MAX_HEAD_BYTES) {
         file.headLength = Math.max(file.headLength, (int) length);
@@ -122,25 +122,29 @@ final class TitleBuilder {
 
     /** Adds a file without a duration. A small one is kept out of the pieces. */
     void addAuxiliaryFile(String path) throws IOException {
-      if (addFile(path, 0).getByteCount() <= MAX_SMALL_FILE_BYTES) {
+      addUntimedFile(path, FileKind.AUXILIARY);
+    }
+
+    void addUntimedFile(String path, FileKind kind) throws IOException {
+      if (addFile(path, 0, kind).getByteCount() <= MAX_SMALL_FILE_BYTES) {
         addHead(path, 0);
       }
     }
 
     /** Keeps the whole file out of the pieces, which peers store and send. */
-    void addKeyFile(String path) throws IOException {
+    void addKeyFile(String path, FileKind kind) throws IOException {
       Arguments.checkRange(
           "the size of the key file " + PackageDirectory.quoteText(path),
-          addFile(path, 0).getByteCount(),
+          addFile(path, 0, kind).getByteCount(),
           1,
           MAX_HEAD_BYTES);
       addHead(path, 0);
     }
 
-    private MediaFile addFile(String path, long endOffset) throws IOException {
+    private MediaFile addFile(String path, long endOffset, FileKind kind) throws IOException {
       MediaFile file = filesByPath.get(path);
       if (file == null) {
-        directory.addFile(path);
+        directory.addFile(path, kind);
         file = new MediaFile(path, this);
         filesByPath.put(path, file);
         files.add(file);

@@ -9,95 +9,113 @@ import com.sowatch.source.origin.OriginException;
 import com.sowatch.source.origin.OriginRequest;
 import com.sowatch.source.origin.RangeReader;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
-/**
- * Reads one title's files from the origin at {@code url}. Thread-safe.
- *
- * @param attemptCount of a read that finds the origin unavailable
- * @param queries sent in addition to the URL's; only a publisher knows any
- */
-public record OriginReader(
-    OriginClient client, URI url, OriginSigner signer, int attemptCount, PlaylistQueries queries) {
+/** Reads one title's files from the origin of one published URL. Thread-safe. */
+public final class OriginReader {
   private static final Duration SIGNATURE_VALIDITY = Duration.ofHours(1);
-  private static final int FIRST_RETRY_DELAY_MS = 250;
+  private static final int SAMPLE_BYTES = 1_024;
 
-  /** {@code isFromOtherDirectory} if a redirect has left the file's directory. */
-  public record WholeFile(ByteBuffer bytes, boolean isFromOtherDirectory) {}
+  /** {@code finalUrl} is the URL after any redirects. */
+  public record WholeFile(URI finalUrl, ByteBuffer bytes) {}
 
+  /** The length and the first bytes of a file. */
+  public record Sample(URI finalUrl, long byteCount, ByteBuffer start) {
+    public boolean hasEqualContent(Sample other) {
+      return byteCount == other.byteCount && start.equals(other.start);
+    }
+  }
+
+  private final OriginClient client;
+  private final URI url;
+  private final OriginSigner signer;
+  private final ReadRetrier retrier;
+  private final Map<String, URI> playerUrlsByPath = new ConcurrentHashMap<>();
+
+  /** {@code attemptCount} is that of a read that finds the origin unavailable. */
   public OriginReader(OriginClient client, URI url, OriginSigner signer, int attemptCount) {
-    this(client, url, signer, attemptCount, new PlaylistQueries());
+    this(client, url, signer, new ReadRetrier(attemptCount, false));
   }
 
-  public OriginReader withQueries(PlaylistQueries newQueries) {
-    return new OriginReader(client, url, signer, attemptCount, newQueries);
+  private OriginReader(OriginClient client, URI url, OriginSigner signer, ReadRetrier retrier) {
+    this.client = client;
+    this.url = url;
+    this.signer = signer;
+    this.retrier = retrier;
   }
 
-  /** Returns whether {@link #queries} change the file's URL. */
-  public boolean addsQuery(String path) {
-    return !signer.signsEachFile(url) && !locateFile(path).equals(signFile(path));
+  /** Returns a reader that also waits for the origin's rate limit. */
+  public static OriginReader forPublisher(
+      OriginClient client, URI url, OriginSigner signer, int attemptCount) {
+    return new OriginReader(client, url, signer, new ReadRetrier(attemptCount, true));
   }
 
-  /** Returns whether the file's query selects a version that an S3 signature does not cover. */
-  public boolean dropsVersion(String path) {
-    return signer.signsEachFile(url) && queries.hasParameter(path, "versionId");
+  public URI getUrl() {
+    return url;
   }
 
-  /**
-   * By a range request, since a presigned URL does not allow HEAD. {@code path} is empty for a
-   * single file.
-   */
-  public long readByteCount(String path) throws IOException {
-    return repeatRead(() -> {
-      try (OriginRequest request = client.createRequest(locateFile(path))) {
-        var _ = request.readRange(0, 1);
+  /** Reads the file from {@code playerUrl} from now on, and not from where viewers do. */
+  public void setPlayerUrl(String path, URI playerUrl) {
+    playerUrlsByPath.put(path, playerUrl);
+  }
+
+  public boolean hasPlayerUrl(String path) {
+    return playerUrlsByPath.containsKey(path);
+  }
+
+  /** Returns a reader of the URLs that viewers request. */
+  public OriginReader withoutPlayerUrls() {
+    return new OriginReader(client, url, signer, retrier);
+  }
+
+  /** Returns whether requests have an S3 signature, and none of a playlist's parameters. */
+  public boolean signsEachFile() {
+    return signer.signsEachFile(url);
+  }
+
+  /** Adds the published URL's parameters to {@code fileUrl}, if that is in its directory. */
+  public URI addPublishedQuery(URI fileUrl) {
+    if (!isInDirectory(fileUrl)) {
+      return fileUrl;
+    }
+    URI result = TitleOrigins.replaceQuery(fileUrl, url.getRawQuery());
+    return signsEachFile() ? result : UrlQueries.mergeQuery(result, fileUrl.getRawQuery());
+  }
+
+  /** By a range request, since a presigned URL does not allow HEAD. */
+  public Sample readSample(URI fileUrl) throws IOException {
+    return retrier.repeatRead(() -> {
+      try (OriginRequest request = client.createRequest(signUrl(fileUrl))) {
+        byte[] start = request.readStart(SAMPLE_BYTES);
         if (request.getFileLength() < 0) {
           throw new OriginException(
               OriginException.Fault.NO_RANGES, url, "gives no file length in Content-Range");
         }
-        return request.getFileLength();
+        return new Sample(request.getFinalUrl(), request.getFileLength(), ByteBuffer.wrap(start));
       }
     });
   }
 
-  public WholeFile readFile(String path, int maxBytes) throws IOException {
-    return repeatRead(() -> {
-      URI fileUrl = locateFile(path);
-      try (OriginRequest request = client.createRequest(fileUrl)) {
+  public WholeFile readFile(URI fileUrl, int maxBytes) throws IOException {
+    return retrier.repeatRead(() -> {
+      try (OriginRequest request = client.createRequest(signUrl(fileUrl))) {
         byte[] bytes = request.readFile(maxBytes, _ -> {});
-        return new WholeFile(
-            ByteBuffer.wrap(bytes),
-            !request.getFinalUrl().resolve(".").equals(fileUrl.resolve(".")));
-      }
-    });
-  }
-
-  /** Returns whether the origin answers a request for the file with a redirect. */
-  public boolean isRedirected(String path) throws IOException {
-    return repeatRead(() -> {
-      URI fileUrl = locateFile(path);
-      try (OriginRequest request = client.createRequest(fileUrl)) {
-        try {
-          var _ = request.readRange(0, 1);
-        } catch (OriginException e) {
-          if (e.getFault() != OriginException.Fault.MISSING) {
-            throw e;
-          }
-        }
-        return !request.getFinalUrl().equals(fileUrl);
+        return new WholeFile(request.getFinalUrl(), ByteBuffer.wrap(bytes));
       }
     });
   }
 
   /** Returns unverified bytes of the title that {@code files} hold. */
   public byte[] readRange(OriginFiles files, long offset, int length) throws IOException {
-    return repeatRead(() ->
-        new RangeReader(client, files, file -> locateFile(file.path()), offset, offset + length)
-            .readAllBytes());
+    return retrier.repeatRead(() ->
+        retrier.isThrottled()
+            ? readEachFile(files, offset, offset + length)
+            : readOnce(files, offset, offset + length));
   }
 
   /** Returns the verified piece. {@code files} are the manifest's. */
@@ -118,36 +136,37 @@ public record OriginReader(
     return Urls.formatOrigin(url);
   }
 
-  /** S3 refuses a parameter that the signature does not cover. */
-  private URI locateFile(String path) {
-    return signer.signsEachFile(url) ? signFile(path) : queries.mergeQuery(path, signFile(path));
-  }
-
-  private URI signFile(String path) {
-    return signer
-        .prepareSigning(url, Instant.now().plus(SIGNATURE_VALIDITY))
-        .apply(TitleOrigins.resolveFile(url, path));
-  }
-
-  private <T> T repeatRead(Read<T> read) throws IOException {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return read.runRead();
-      } catch (OriginException e) {
-        if (attempt >= attemptCount || e.getFault() != OriginException.Fault.UNAVAILABLE) {
-          throw e;
-        }
-      }
-      try {
-        Thread.sleep((long) FIRST_RETRY_DELAY_MS << (attempt - 1));
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("interrupted while waiting for the origin");
-      }
+  /** Under a rate limit, a range of many files would rarely succeed as a whole. */
+  private byte[] readEachFile(OriginFiles files, long start, long end) throws IOException {
+    ByteBuffer output = ByteBuffer.allocate((int) (end - start));
+    for (OriginFiles.Extent file : files.selectRange(start, end).files()) {
+      long partStart = Math.max(start, file.titleOffset());
+      long partEnd = Math.min(end, file.getTitleEnd());
+      output.put(
+          (int) (partStart - start), retrier.repeatRead(() -> readOnce(files, partStart, partEnd)));
     }
+    return output.array();
   }
 
-  private interface Read<T> {
-    T runRead() throws IOException;
+  private byte[] readOnce(OriginFiles files, long start, long end) throws IOException {
+    return new RangeReader(client, files, file -> locateFile(file.path()), start, end)
+        .readAllBytes();
+  }
+
+  private URI locateFile(String path) {
+    URI playerUrl = playerUrlsByPath.get(path);
+    return signUrl(playerUrl != null ? playerUrl : TitleOrigins.resolveFile(url, path));
+  }
+
+  private URI signUrl(URI fileUrl) {
+    return isInDirectory(fileUrl)
+        ? signer.prepareSigning(url, Instant.now().plus(SIGNATURE_VALIDITY)).apply(fileUrl)
+        : fileUrl;
+  }
+
+  /** Neither a token nor a signature may follow a redirect to another host or directory. */
+  private boolean isInDirectory(URI fileUrl) {
+    return Urls.hasEqualOrigin(url, fileUrl)
+        && fileUrl.getRawPath().startsWith(TitleOrigins.getDirectoryPath(url));
   }
 }

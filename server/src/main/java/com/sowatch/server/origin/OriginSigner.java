@@ -3,6 +3,7 @@ package com.sowatch.server.origin;
 import com.google.common.base.Splitter;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.content.TitleOrigins;
+import com.sowatch.protocol.io.Urls;
 import com.sowatch.source.storage.ReloadingSecret;
 import java.io.IOException;
 import java.net.URI;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner;
@@ -29,6 +31,10 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 public final class OriginSigner {
   /** A signature is dated this long before its expiry, and so in the past on any clock. */
   private static final Duration VALIDITY = Duration.ofHours(2);
+
+  /** The parameters of an earlier S3 signature, of version 2 or 4. */
+  private static final Pattern SIGNATURE_NAME_PATTERN =
+      Pattern.compile("(?i)X-Amz-.*|AWSAccessKeyId|Expires|Signature");
 
   /** Signs the URLs of one origin's files. */
   private interface Signer {
@@ -52,7 +58,7 @@ public final class OriginSigner {
         var query =
             new ReloadingSecret<>(
                 Objects.requireNonNull(signing.queryFile()), OriginSigner::parseQuery);
-        signers.put(signing, _ -> url -> TitleOrigins.replaceQuery(url, query.readValue()));
+        signers.put(signing, _ -> url -> UrlQueries.mergeQuery(url, query.readValue()));
       }
     }
   }
@@ -79,20 +85,27 @@ public final class OriginSigner {
 
   private static URI presignUrl(
       URI url, AwsCredentialsIdentity identity, String region, Instant expiry) {
-    SdkHttpRequest unsigned =
+    SdkHttpRequest.Builder unsigned =
         SdkHttpRequest.builder()
             .method(SdkHttpMethod.GET)
             .protocol(url.getScheme())
-            .host(url.getHost())
-            .port(url.getPort())
-            .encodedPath(SdkHttpUtils.urlEncodeIgnoreSlashes(url.getPath()))
-            .build();
+            .host(Urls.parseHost(url))
+            .port(Urls.parsePort(url))
+            .encodedPath(SdkHttpUtils.urlEncodeIgnoreSlashes(url.getPath()));
+    for (String parameter : UrlQueries.splitQuery(url.getRawQuery())) {
+      String[] parts = parameter.split("=", 2);
+      if (!SIGNATURE_NAME_PATTERN.matcher(parts[0]).matches()) {
+        unsigned.appendRawQueryParameter(
+            SdkHttpUtils.urlDecode(parts[0]),
+            parts.length > 1 ? SdkHttpUtils.urlDecode(parts[1]) : "");
+      }
+    }
     SdkHttpRequest signed =
         AwsV4HttpSigner.create()
             .sign(request ->
                 request
                     .identity(identity)
-                    .request(unsigned)
+                    .request(unsigned.build())
                     .putProperty(AwsV4FamilyHttpSigner.SERVICE_SIGNING_NAME, "s3")
                     .putProperty(AwsV4HttpSigner.REGION_NAME, region)
                     .putProperty(

@@ -7,7 +7,8 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How the URLs of some origins are signed. A signature replaces the query that was published.
+ * How the URLs of some origins are signed. A signature replaces the published parameters of the
+ * same names, and keeps the others.
  *
  * @param urlPrefix the URLs that it applies to begin with it
  * @param s3CredentialsFile has {@code ACCESS_KEY_ID:SECRET_ACCESS_KEY[:SESSION_TOKEN]}, which
@@ -22,7 +23,7 @@ public record OriginSigning(
     @Nullable Path queryFile) {
   public OriginSigning {
     if (!String.valueOf(urlPrefix.getScheme()).matches("https?")
-        || urlPrefix.getHost() == null
+        || Urls.parseHost(urlPrefix).isEmpty()
         || urlPrefix.getRawQuery() != null
         || urlPrefix.getRawPath().endsWith("*")) {
       throw new IllegalArgumentException(
@@ -35,11 +36,7 @@ public record OriginSigning(
 
   /** The host must be equal, or a signature could go to one whose name only begins like it. */
   boolean matchesUrl(URI url) {
-    return formatCanonicalOrigin(url).equalsIgnoreCase(formatCanonicalOrigin(urlPrefix))
+    return Urls.hasEqualOrigin(url, urlPrefix)
         && url.normalize().getPath().startsWith(urlPrefix.getPath());
-  }
-
-  private static String formatCanonicalOrigin(URI url) {
-    return Urls.removeDefaultPort(Urls.formatOrigin(url));
   }
 }

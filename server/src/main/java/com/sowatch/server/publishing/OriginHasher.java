@@ -8,7 +8,6 @@ import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.protocol.content.TreeWriter;
 import com.sowatch.server.origin.OriginReader;
-import com.sowatch.server.origin.PlaylistQueries;
 import com.sowatch.source.origin.OriginException;
 import com.sowatch.source.storage.FileIo;
 import java.io.IOException;
@@ -95,11 +94,11 @@ final class OriginHasher {
   }
 
   /**
-   * Viewers do not send the playlists' queries, so this reads the files that have one again,
-   * without it. {@code reader} is the one that hashed the title.
+   * Reads the files again that viewers request by other URLs than players, since they ignore the
+   * playlists' queries and redirects. {@code reader} is the one that hashed the title.
    */
-  static void checkWithoutQueries(OriginReader reader, Manifest manifest) throws IOException {
-    OriginReader viewer = reader.withQueries(new PlaylistQueries());
+  static void checkViewerUrls(OriginReader reader, Manifest manifest) throws IOException {
+    OriginReader viewer = reader.withoutPlayerUrls();
     OriginFiles files = manifest.listOriginFiles();
     var nextPiece = new AtomicInteger();
     runConcurrently(() -> {
@@ -108,7 +107,7 @@ final class OriginHasher {
         List<String> paths =
             files.selectRange(offset, offset + manifest.getPieceLength(piece)).files().stream()
                 .map(OriginFiles.Extent::path)
-                .filter(reader::addsQuery)
+                .filter(reader::hasPlayerUrl)
                 .toList();
         try {
           if (!paths.isEmpty()) {
@@ -117,17 +116,18 @@ final class OriginHasher {
         } catch (OriginException e) {
           throw e.getFault() == OriginException.Fault.UNAVAILABLE
               ? e
-              : describeQueryDependence(paths, e);
+              : describeUrlDependence(paths, e);
         }
       }
       return true;
     });
   }
 
-  private static IOException describeQueryDependence(List<String> paths, OriginException cause) {
+  private static IOException describeUrlDependence(List<String> paths, OriginException cause) {
     return new IOException(
-        ("'%s'%s is not the same without the query in its playlist, which viewers do not send"
-                + " (%s); give each file a path of its own, and put a token in the published URL")
+        ("'%s'%s is not the same without the query in its playlist, with the published URL's query,"
+             + " or without its playlist's redirect, as viewers request it (%s); give each file a"
+             + " path of its own, and put only a token in the published URL")
             .formatted(
                 paths.getFirst(),
                 paths.size() > 1 ? " or one of the next " + (paths.size() - 1) + " files" : "",

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -62,17 +63,13 @@ public final class OriginPublisher implements AutoCloseable {
     client = new OriginClient(HostPolicy.forOrigins(origins), settings);
     readers =
         origins.urls().stream()
-            .map(url -> new OriginReader(client, url, signer, ATTEMPT_COUNT))
+            .map(url -> OriginReader.forPublisher(client, url, signer, ATTEMPT_COUNT))
             .toList();
   }
 
   /** Returns the length of a single file. */
   public long readByteCount() throws IOException {
-    long byteCount = readers.getFirst().readByteCount("");
-    if (byteCount == 0) {
-      throw new IOException("the file on " + readers.getFirst() + " is empty");
-    }
-    return byteCount;
+    return OriginPackage.inspectSingleFile(readers.getFirst());
   }
 
   /**
@@ -97,7 +94,12 @@ public final class OriginPublisher implements AutoCloseable {
     Path treeFile = createTemporaryFile();
     Path sampleFile = createTemporaryFile();
     try {
-      TitleSource source = readSource(request.choosePieceBytes(existing), sampleFile);
+      boolean isQueryPrivate =
+          !Objects.equals(
+              readers.getFirst().getUrl().getRawQuery(),
+              storedOrigins.urls().getFirst().getRawQuery());
+      TitleSource source =
+          readSource(request.choosePieceBytes(existing), isQueryPrivate, sampleFile);
       var _ = request.findPieceDurationMs(source);
       String difference =
           existing == null ? null : request.findDifference(source, existing.title());
@@ -125,7 +127,7 @@ public final class OriginPublisher implements AutoCloseable {
       if (existing != null && unchanged == null && replacedRetention == null) {
         throw request.describeConflict("other content");
       }
-      OriginHasher.checkWithoutQueries(readers.getFirst(), manifest);
+      OriginHasher.checkViewerUrls(readers.getFirst(), manifest);
       checkOrigins(manifest);
       storeMetadata(manifest, hashes.tree() == null ? null : treeFile);
       var registration =
@@ -165,13 +167,13 @@ public final class OriginPublisher implements AutoCloseable {
   }
 
   /** A single file's extent is its sample, which has its duration once it is hashed. */
-  private TitleSource readSource(int pieceBytes, Path sampleFile) throws IOException {
-    if (OriginPackage.isPackage(readers.getFirst().url())) {
-      FileIndex index = OriginPackage.readIndex(readers.getFirst(), pieceBytes);
+  private TitleSource readSource(int pieceBytes, boolean isQueryPrivate, Path sampleFile)
+      throws IOException {
+    if (OriginPackage.isPackage(readers.getFirst().getUrl())) {
+      FileIndex index = OriginPackage.readIndex(readers.getFirst(), pieceBytes, isQueryPrivate);
       return new TitleSource(index.computeLayout(pieceBytes), List.of(), index);
     }
     long byteCount = readByteCount();
-    OriginPackage.checkSingleFile(readers.getFirst(), byteCount);
     var sample = new TitleSource.Extent(sampleFile, FileStamp.readStamp(sampleFile), 0, 0);
     return new TitleSource(new Manifest.Layout(byteCount, pieceBytes, 0), List.of(sample), null);
   }

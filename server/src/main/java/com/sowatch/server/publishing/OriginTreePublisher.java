@@ -89,7 +89,7 @@ final class OriginTreePublisher {
         new OriginClient(
             HostPolicy.forOrigins(origins), OriginClient.Settings.fromTrustFile(null))) {
       var reader =
-          new OriginReader(
+          OriginReader.forPublisher(
               client,
               origins.urls().getFirst(),
               new OriginSigner(List.of()),

@@ -265,6 +265,10 @@ class TitleSourceTest extends PackageFixture {
           a.m3u8 | #EXTM3U;#EXT-X-TARGETDURATION:1;#EXTINF:1,;#EXT-X-BYTERANGE:9@2;1.ts;#EXT-X-ENDLIST | ends at 11
           a.m3u8 | #EXTM3U;#EXT-X-STREAM-INF:BANDWIDTH=1;a.m3u8 | no media segment
           a.m3u8 | text | in 'a.m3u8'
+          a.m3u8 | #EXTM3U;#EXT-X-PLAYLIST-TYPE:VOD;#EXT-X-TARGETDURATION:1;#EXTINF:1,;1.ts | live or incomplete
+          a.m3u8 | #EXTM3U;#EXT-X-VERSION:3; | no variant
+          a.m3u8 | #EXTM3U;#EXT-X-STREAM-INF:BANDWIDTH=1 | has no URI
+          a.m3u8 | #EXTM3U;#EXTINF:long,;1.ts;#EXT-X-ENDLIST | #EXTINF has 'long'
           a.mpd | <MPD type="dynamic"/> | live or incomplete
           a.mpd | <!DOCTYPE MPD [<!ENTITY e SYSTEM "../secret">]><MPD>&e</MPD> | DOCTYPE
           a.mpd | <MPD><Location>x</Location></MPD> | outside the published
@@ -279,6 +283,30 @@ class TitleSourceTest extends PackageFixture {
     assertThatThrownBy(this::publishDirectory)
         .isInstanceOf(IOException.class)
         .hasMessageContaining(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#EXT-X-TARGETDURATION:4.0",
+        "#EXT-X-VERSION: 3\n#EXT-X-MEDIA-SEQUENCE: 0",
+        "#EXT-X-PLAYLIST-TYPE:vod\n#EXT-X-START:TIME-OFFSET=",
+        "#EXT-X-BYTERANGE: 10@0",
+        "#EXT-X-KEY:METHOD=AES-256,URI=\"https://keys.invalid/k\""
+      })
+  void tagMayHaveAFormThatOnlyPlayersKnow(String tag) throws IOException {
+    writePlaylist("a.m3u8", tag + "\n#EXTINF: 1 ,a title\n1.ts");
+    writeFiles(10, "1.ts");
+
+    assertThat(listPathsInPieces(publishDirectory())).containsExactly("1.ts");
+  }
+
+  @Test
+  void masterPlaylistWithoutAVariantIsNamedBesideItsMediaPlaylist() throws IOException {
+    writeText("master.m3u8", "#EXTM3U\n#EXT-X-VERSION:3\n\n");
+    writePlaylist("a.m3u8", "#EXTINF:1,\n1.ts");
+
+    assertThatThrownBy(this::publishDirectory).hasMessageContainingAll("master.m3u8", "no variant");
   }
 
   @Test

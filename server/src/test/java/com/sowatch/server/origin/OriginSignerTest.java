@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +54,29 @@ class OriginSignerTest {
     assertThatIOException()
         .isThrownBy(() -> createSigner("https://cdn.test/", content))
         .withMessageContaining("expected only a URL's query");
+  }
+
+  @Test
+  void tokenReplacesOnlyThePublishedParametersOfItsNames() throws IOException {
+    URI url = URI.create("https://cdn.test/film?token=old&language=de");
+
+    assertThat(
+            createSigner("https://cdn.test/", "token=a")
+                .prepareSigning(url, Instant.EPOCH)
+                .apply(url))
+        .hasQuery("language=de&token=a");
+  }
+
+  @Test
+  void s3SignatureCoversThePublishedParametersAndReplacesAnEarlierOne() throws IOException {
+    Path file = Files.writeString(directory.resolve("credentials"), "id:secret");
+    URI url = URI.create("https://s3.test/film?versionId=a%2Bb&X-Amz-Signature=old");
+    var signer = new OriginSigner(List.of(new OriginSigning(url.resolve("/"), file, "r", null)));
+
+    assertThat(signer.prepareSigning(url, Instant.now()).apply(url).getRawQuery())
+        .contains("versionId=a%2Bb")
+        .containsOnlyOnce("X-Amz-Signature=")
+        .doesNotContain("=old");
   }
 
   private OriginSigner createSigner(String prefix, String query) throws IOException {

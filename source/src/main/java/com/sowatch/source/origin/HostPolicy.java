@@ -1,6 +1,7 @@
 package com.sowatch.source.origin;
 
 import com.sowatch.protocol.content.TitleOrigins;
+import com.sowatch.protocol.io.Urls;
 import io.netty.handler.ipfilter.IpFilterRuleType;
 import io.netty.handler.ipfilter.IpSubnetFilterRule;
 import io.netty.util.NetUtil;
@@ -43,8 +44,9 @@ public final class HostPolicy {
 
   private HostPolicy(List<URI> urls, List<String> allowedHosts, boolean allowsAnyAddress) {
     this.allowsAnyAddress = allowsAnyAddress;
-    urls.forEach(
-        url -> rules.add(new Rule(normalizeHost(url.getHost()), normalizePort(url.getPort()))));
+    urls.forEach(url ->
+        rules.add(
+            new Rule(normalizeHost(Urls.parseHost(url)), normalizePort(Urls.parsePort(url)))));
     for (String text : allowedHosts) {
       int colon = text.lastIndexOf(':');
       rules.add(
@@ -66,14 +68,15 @@ public final class HostPolicy {
   }
 
   boolean allowsUrl(URI url) {
-    if (url.getHost() == null
+    if (Urls.parseHost(url).isEmpty()
         || url.getRawUserInfo() != null
         || !String.valueOf(url.getScheme()).matches("https?")) {
       return false;
     }
-    String host = normalizeHost(url.getHost());
+    String host = normalizeHost(Urls.parseHost(url));
     return rules.stream()
-        .anyMatch(rule -> rule.matchesHost(host) && rule.port == normalizePort(url.getPort()));
+        .anyMatch(
+            rule -> rule.matchesHost(host) && rule.port == normalizePort(Urls.parsePort(url)));
   }
 
   /** A private address is allowed if the operator has named it, or a private name that has it. */

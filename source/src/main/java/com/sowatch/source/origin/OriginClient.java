@@ -1,5 +1,6 @@
 package com.sowatch.source.origin;
 
+import com.sowatch.protocol.io.Urls;
 import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.source.net.MultiAddressClient;
 import com.sowatch.source.net.UnloggedConnection;
@@ -141,7 +142,9 @@ public final class OriginClient implements AutoCloseable {
       throws IOException {
     try {
       return client.executeOpen(
-          new HttpHost(url.getScheme(), url.getHost(), url.getPort()), message, context);
+          new HttpHost(url.getScheme(), Urls.parseHost(url), Urls.parsePort(url)),
+          message,
+          context);
     } catch (IOException e) {
       if (context.getEndpointDetails() == null) {
         failureCount.incrementAndGet();

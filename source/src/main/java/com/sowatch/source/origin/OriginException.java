@@ -3,6 +3,8 @@ package com.sowatch.source.origin;
 import com.sowatch.protocol.io.Urls;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** A failed read from an origin. Its message has no path or query of a URL. */
 public final class OriginException extends IOException {
@@ -25,11 +27,22 @@ public final class OriginException extends IOException {
   }
 
   private final Fault fault;
+  private final @Nullable Duration retryAfter;
 
   /** {@code predicate} continues a sentence about the host of {@code url}. */
   public OriginException(Fault fault, URI url, String predicate) {
+    this(fault, url, predicate, null);
+  }
+
+  OriginException(Fault fault, URI url, String predicate, @Nullable Duration retryAfter) {
     super(Urls.formatOrigin(url) + " " + predicate);
     this.fault = fault;
+    this.retryAfter = retryAfter;
+  }
+
+  /** Returns the delay that a throttling origin asks for, which may be zero; otherwise null. */
+  public @Nullable Duration getRetryAfter() {
+    return retryAfter;
   }
 
   public Fault getFault() {

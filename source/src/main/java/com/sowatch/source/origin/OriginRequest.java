@@ -1,5 +1,8 @@
 package com.sowatch.source.origin;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.protocol.io.ServiceRequests;
 import com.sowatch.protocol.io.Urls;
@@ -14,6 +17,9 @@ import java.io.InterruptedIOException;
 import java.net.SocketException;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +32,7 @@ import java.util.zip.GZIPInputStream;
 import org.apache.hc.client5.http.ClientProtocolException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.protocol.HttpClientContext;
-import org.apache.hc.client5.http.utils.URIUtils;
+import org.apache.hc.client5.http.utils.DateUtils;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.EndpointDetails;
 import org.apache.hc.core5.http.Header;
@@ -43,6 +49,9 @@ public final class OriginRequest implements AutoCloseable {
   private static final Set<Integer> REDIRECT_STATUSES = Set.of(301, 302, 303, 307, 308);
   private static final Pattern CONTENT_RANGE_PATTERN =
       Pattern.compile("(?i)bytes ([0-9]{1,18})-([0-9]{1,18})/(?:([0-9]{1,18})|\\*)");
+
+  private static final Pattern COMPRESSION_PATTERN =
+      Pattern.compile("(?i)\\b(?:gzip|deflate|br|zstd|compress)\\b");
 
   /** A response that trickles gets twice the client's timeout, and the time for this rate. */
   private static final int MIN_BYTES_PER_MS = 4;
@@ -102,8 +111,12 @@ public final class OriginRequest implements AutoCloseable {
    * #readBytes} then supplies them.
    */
   public void openRange(long offset, int length) throws OriginException {
-    headers.put(HttpHeaders.RANGE, "bytes=" + offset + "-" + (offset + length - 1));
-    ClassicHttpResponse response = sendRequest("GET", length);
+    openRange(offset, length, false);
+  }
+
+  private void openRange(long offset, int maxLength, boolean mayBeShorter) throws OriginException {
+    headers.put(HttpHeaders.RANGE, "bytes=" + offset + "-" + (offset + maxLength - 1));
+    ClassicHttpResponse response = sendRequest("GET", maxLength);
     int status = response.getCode();
     Matcher range = CONTENT_RANGE_PATTERN.matcher(findHeader(response, HttpHeaders.CONTENT_RANGE));
     long bodyLength = response.getEntity() == null ? 0 : response.getEntity().getContentLength();
@@ -114,6 +127,9 @@ public final class OriginRequest implements AutoCloseable {
     if (status == 416) {
       throw new OriginException(Fault.CHANGED, url, "has changed: a file is shorter than it was");
     }
+    long statedLength =
+        range.matches() && range.group(3) != null ? Long.parseLong(range.group(3)) : bodyLength;
+    long length = mayBeShorter && statedLength > 0 ? Math.min(maxLength, statedLength) : maxLength;
     if (status == 200 && offset == 0 && bodyLength == length) {
       fileLength = length;
     } else if (status == 206 && range.matches() && Long.parseLong(range.group(1)) == offset) {
@@ -124,11 +140,15 @@ public final class OriginRequest implements AutoCloseable {
             : describeIgnoredRange();
       }
     } else {
-      throw status == 200 || status == 206 ? describeIgnoredRange() : describeStatus(status);
+      throw status == 200 || status == 206 ? describeIgnoredRange() : describeStatus(response);
     }
-    if (!findHeader(response, HttpHeaders.CONTENT_ENCODING).matches("(?i)(identity)?")) {
+    if (!findCompression(response).isEmpty()) {
       throw new OriginException(
-          Fault.NO_RANGES, url, "compresses a media file, so its byte ranges are of no use");
+          Fault.NO_RANGES,
+          url,
+          "compresses a media file with "
+              + findCompression(response)
+              + ", so its byte ranges are of no use");
     }
     remainingBytes = length;
   }
@@ -157,6 +177,16 @@ public final class OriginRequest implements AutoCloseable {
   /** Returns the whole of the range. */
   public byte[] readRange(long offset, int length) throws OriginException {
     openRange(offset, length);
+    return readRemainingBytes();
+  }
+
+  /** Returns the first {@code maxLength} bytes of the file, or all of a shorter one. */
+  public byte[] readStart(int maxLength) throws OriginException {
+    openRange(0, maxLength, true);
+    return readRemainingBytes();
+  }
+
+  private byte[] readRemainingBytes() throws OriginException {
     byte[] bytes = new byte[(int) remainingBytes];
     for (int filledCount = 0; filledCount < bytes.length; ) {
       filledCount += readBytes(bytes, filledCount, bytes.length - filledCount);
@@ -171,11 +201,11 @@ public final class OriginRequest implements AutoCloseable {
     headers.put(HttpHeaders.ACCEPT_ENCODING, "gzip");
     ClassicHttpResponse response = sendRequest("GET", TYPICAL_FILE_BYTES);
     if (response.getCode() != 200) {
-      throw describeStatus(response.getCode());
+      throw describeStatus(response);
     }
     var output = new ByteArrayOutputStream();
     try (InputStream input =
-        findHeader(response, HttpHeaders.CONTENT_ENCODING).equalsIgnoreCase("gzip")
+        findCompression(response).equalsIgnoreCase("gzip")
             ? new GZIPInputStream(new UnclosedInput(body))
             : new UnclosedInput(body)) {
       byte[] buffer = new byte[16_384];
@@ -244,9 +274,9 @@ public final class OriginRequest implements AutoCloseable {
     try {
       // A short body is read, so that its connection can be used again.
       var unused = body.readNBytes(4_096);
-      target =
-          URIUtils.resolve(
-              source, TitleOrigins.parseUrl(findHeader(response, HttpHeaders.LOCATION)));
+      // The parser makes a character of each byte, but browsers read UTF-8.
+      byte[] location = findHeader(response, HttpHeaders.LOCATION).getBytes(ISO_8859_1);
+      target = TitleOrigins.resolveReference(source, new String(location, UTF_8));
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       throw describeFailure(e);
     }
@@ -303,7 +333,8 @@ public final class OriginRequest implements AutoCloseable {
         "ignores byte ranges; it must answer a Range header with status 206 and that range");
   }
 
-  private OriginException describeStatus(int status) {
+  private OriginException describeStatus(ClassicHttpResponse response) {
+    int status = response.getCode();
     return switch (status) {
       case 401, 403 ->
           new OriginException(
@@ -314,8 +345,23 @@ public final class OriginRequest implements AutoCloseable {
                   + "; a signature may be missing or expired");
       case 404, 410 ->
           new OriginException(Fault.MISSING, url, "lacks a file: HTTP status " + status);
-      default -> new OriginException(Fault.UNAVAILABLE, url, "answers with HTTP status " + status);
+      default ->
+          new OriginException(
+              Fault.UNAVAILABLE,
+              url,
+              "answers with HTTP status " + status,
+              status == 429 || status == 503 ? parseRetryAfter(response) : null);
     };
+  }
+
+  private static Duration parseRetryAfter(ClassicHttpResponse response) {
+    String text = findHeader(response, HttpHeaders.RETRY_AFTER);
+    if (text.matches("[0-9]{1,9}")) {
+      return Duration.ofSeconds(Long.parseLong(text));
+    }
+    Instant date = DateUtils.parseStandardDate(text);
+    Instant now = Instant.now();
+    return date == null || date.isBefore(now) ? Duration.ZERO : Duration.between(now, date);
   }
 
   /** The cause is left out, since a parser's message may quote a response that repeats the URL. */
@@ -332,6 +378,14 @@ public final class OriginRequest implements AutoCloseable {
       text = "the response is not valid HTTP";
     }
     return new OriginException(Fault.UNAVAILABLE, url, "failed: " + text);
+  }
+
+  /** Like browsers, this ignores other codings, such as the aws-chunked that some buckets store. */
+  private static String findCompression(ClassicHttpResponse response) {
+    Matcher name =
+        COMPRESSION_PATTERN.matcher(
+            Arrays.toString(response.getHeaders(HttpHeaders.CONTENT_ENCODING)));
+    return name.find() ? name.group() : "";
   }
 
   private static String findHeader(ClassicHttpResponse response, String name) {

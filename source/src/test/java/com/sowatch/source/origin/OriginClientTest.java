@@ -180,6 +180,37 @@ class OriginClientTest {
         .isEqualTo(isPublic);
   }
 
+  @ParameterizedTest
+  @CsvSource({"aws-chunked, false", "'aws-chunked,gzip', true", "br, true"})
+  void refusesARangeOnlyIfItsEncodingIsACompression(String encoding, boolean isRefused)
+      throws IOException {
+    URI url =
+        startServer(
+            "localhost",
+            exchange -> {
+              exchange.getResponseHeaders().set("Content-Encoding", encoding);
+              sendRange(exchange);
+            });
+    OriginRequest request = createClient(url).createRequest(url);
+
+    if (isRefused) {
+      assertFault(() -> request.readRange(2, 3), Fault.NO_RANGES);
+    } else {
+      assertThat(request.readRange(2, 3)).asString().isEqualTo("234");
+    }
+  }
+
+  @Test
+  void followsARedirectThatOnlyBrowsersAccept() throws IOException {
+    URI target = startServer("video_store", OriginClientTest::sendRange);
+    String host = target.getRawAuthority();
+    // The server sends each character as a byte, which makes these two the UTF-8 of one letter.
+    URI url = startServer("localhost", redirectTo("http://" + host + "/[\u00c3\u00a9]?a=b|c"));
+
+    assertThat(createClient(url, host).createRequest(url).readRange(2, 3)).hasSize(3);
+    assertThat(requests.get(1)).startsWith("/%5B%C3%A9%5D?a=b%7Cc ");
+  }
+
   @Test
   void boundsTheSizeOfACompressedFile() throws IOException {
     URI url =

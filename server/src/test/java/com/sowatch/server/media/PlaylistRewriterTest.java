@@ -4,11 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class AbsoluteReferencesTest {
+class PlaylistRewriterTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -27,10 +28,33 @@ class AbsoluteReferencesTest {
           """)
   void changesOnlyMediaReferencesIntoTheDirectory(String path, String line, String expected) {
     URI url = URI.create("https://cdn.example.com/film/master.m3u8?token=1");
+    var rewriter = new PlaylistRewriter();
 
-    byte[] result = AbsoluteReferences.makeRelative(("#\n" + line).getBytes(UTF_8), path, url);
+    byte[] result =
+        rewriter.replacePlaceholders(
+            rewriter.insertPlaceholders(("#\n" + line).getBytes(UTF_8), path, List.of(url)), path);
 
     assertThat(new String(result, UTF_8))
         .isEqualTo("#\n" + Objects.requireNonNullElse(expected, line));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          a.m3u8 | 1.ts?t=it's                                      | 1.ts
+          a.m3u8 | #EXT-X-MAP:URI="i.mp4?t=1",BYTERANGE="1@0"       | #EXT-X-MAP:URI="i.mp4",BYTERANGE="1@0"
+          a.m3u8 | #EXT-X-KEY:URI="https://keys.test/k?id=1"        |
+          a.m3u8 | #EXT-X-KEY:URI="{$keys}/k?id=1"                  |
+          a.m3u8 | #EXTINF:4,Why?                                   |
+          a.mpd  | <S media='$Number$.m4s?t=1&amp;u=2' id="?"/>     | <S media='$Number$.m4s' id="?"/>
+          a.mpd  | <BaseURL>v.mp4?t=1</BaseURL><Title>Why?</Title>  | <BaseURL>v.mp4</BaseURL><Title>Why?</Title>
+          """)
+  void removesOnlyTheQueriesOfTheTitlesFiles(String path, String line, String expected) {
+    assertThat(PlaylistRewriter.removeQueries(("#\r\n" + line + "\r\n").getBytes(UTF_8), path))
+        .asString(UTF_8)
+        .isEqualTo("#\r\n" + Objects.requireNonNullElse(expected, line) + "\r\n");
   }
 }
