@@ -25,7 +25,9 @@ Each part of a tracker bounded itself against the whole heap: maps at 75%, shard
 
 The table's factors come from its structures, and were not measured with a histogram. They give 4.7 kB for a title; the crash was at 5.9 kB, which includes everything else.
 
-**Cost.** With that map, shards have 36% of their former share at 2 GiB, and 77% at 6 GiB. By the shard's own estimates, the documented numbers of viewers still fit, but fewer dormant peers do.
+**Cost.** With that map, shards have 36% of their former share at 2 GiB, and 77% at 6 GiB. By the shard's own estimates, the documented numbers of viewers still fit, but fewer dormant peers do. A tracker also decodes only one earlier version of a large map at a time.
+
+**Runs.** On three trackers of 2 GiB, once each: 200 patches of 6,000 PIDs beside shards that 40,770 dormant peers had filled, 3,000 modelled servers fetching a full list of revocations, and titles up to the refusal with a restart. No tracker exited.
 
 ## What the budget does not cover
 

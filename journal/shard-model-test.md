@@ -9,4 +9,6 @@ The first model took each ticket's window for the leased one, and reported three
 
 Catching the exception and refusing the exchange instead was rejected: the shard changes its state as it decides, so it could go on from a half-applied exchange, and give a wrong list in place of an election.
 
-CI runs 12 seeds of 8,000 exchanges.
+CI runs 12 seeds of 8,000 exchanges. On the code of 92c502a9 all of them fail: seven by that exception, and five by [misaligned windows](bugs/relay-window-offset.md).
+A first run of 1,000 seeds gave two more errors of the model, which remembered the clock of a source that the shard had removed. The second, with 8 million exchanges, found nothing.
+It has no copiers, browsers' signals or corruption reports, and does not check suspensions or holdings.

@@ -10,6 +10,7 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from harness.cluster import Cluster
 from harness.maps import push_maps
 from harness.peers import create_client, get_shard_count
 from harness.script import IS_CONTROL, run_test
@@ -24,7 +25,7 @@ HOLDINGS = [[1000 + number, [0, 100]] for number in range(60)]
 peer_ids = itertools.count(FIRST_VIEWER_ID + (1 << 40))
 
 
-def add_dormant_peers(cluster, shard_id: int, wake_shard_id: int) -> int:
+def add_dormant_peers(cluster: Cluster, shard_id: int, wake_shard_id: int) -> int:
     """Returns the number of peers that the shard has admitted before it was full."""
     target, peer_count = None, 0
     while True:
@@ -40,7 +41,7 @@ def add_dormant_peers(cluster, shard_id: int, wake_shard_id: int) -> int:
         peer_count += bool(reply) and reason is None
 
 
-def fill_shards(cluster) -> None:
+def fill_shards(cluster: Cluster) -> None:
     shard_count = get_shard_count(cluster)
     with ThreadPoolExecutor(THREAD_COUNT) as executor:
         peer_count = sum(
