@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { mkdir, readFile, writeFile } from "node:fs/promises";
+import { copyFile, cp, mkdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 import { AccountProxy } from "./support/account-proxy.js";
@@ -39,6 +39,10 @@ before(async () => {
   const tags = formatPrerollTags(formatOriginUrl("absent-preroll"));
   const playlist = await readFile(playlistPath, "utf8");
   await writeFile(playlistPath, playlist.replace("#EXTINF", `${tags}#EXTINF`));
+  const editionDirectory = testbed.locateOrigin("edition");
+  await cp(locateTitle("first"), editionDirectory, { recursive: true });
+  await copyFile(join(locateTitle("second"), "index0.ts"), join(editionDirectory, "index0.ts"));
+  testbed.site.directoriesByName.edition = editionDirectory;
   await publish("--each", locateTitle(""));
 });
 
@@ -230,6 +234,8 @@ describe("a player", { concurrency: TEST_CONCURRENCY }, () => {
   for (const [directory, state] of [
     ["first", "active"],
     ["second", "bypassed"],
+    // An expected failure: it differs only in a segment that is not compared. See bypass-mixes-encodes.
+    ["edition", "active"],
   ]) {
     it(`is ${state} after a bypassed start with the ${directory} encode`, async (test) => {
       const account = new AccountProxy(testbed);
@@ -246,7 +252,7 @@ describe("a player", { concurrency: TEST_CONCURRENCY }, () => {
       await tab.waitFor("the join", ({ listEvents }) => listEvents("join").length > 0);
       await tab.seek(170);
 
-      await tab.checkPlayback(locateTitle(directory));
+      await tab.checkPlayback(testbed.site.directoriesByName[directory]);
       assert.equal((await tab.readRecord()).state, state);
     });
   }
