@@ -16,7 +16,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -195,6 +199,40 @@ class CacheWriterTest implements PieceInventory.Listener {
     var cache = new PieceCache(disk.getPath("/cache"));
     assertThat(cache.loadPieces()).hasSize(1);
     return cache.loadRetentionValues();
+  }
+
+  @Test
+  void hungDiskDelaysOnePieceAndQueuesNoOther() throws Exception {
+    Queue<Runnable> diskTasks = new ConcurrentLinkedQueue<>();
+    var cache = new PieceCache(disk.getPath("/hung"));
+    var hung = new CacheWriter(cache, () -> {}, inventory, 1_000_000_000, diskTasks::add);
+
+    for (int piece = 0; piece < 3; piece++) {
+      byte[] received = piece == 2 ? new byte[1] : bytes;
+      CacheWriter.Result result =
+          hung.verifyAndStore(new PieceId(1, piece), manifest, received).get(30, TimeUnit.SECONDS);
+      assertThat(result.isVerified()).isEqualTo(piece != 2);
+      assertThat(result.isStored()).isFalse();
+    }
+    diskTasks.remove().run();
+    assertThat(diskTasks).isEmpty();
+
+    var later = hung.verifyAndStore(new PieceId(1, 3), manifest, bytes);
+    diskTasks.remove().run();
+    assertThat(later.join().isStored()).isTrue();
+  }
+
+  @Test
+  void onlyTheOwnerCanReadANewOrAnEarlierCache(@TempDir Path parent) throws IOException {
+    Path directory = parent.resolve("cache");
+    var ownerOnly = PosixFilePermissions.fromString("rwx------");
+    new PieceCache(directory).storeManifest(1, manifest);
+    assertThat(Files.getPosixFilePermissions(directory)).isEqualTo(ownerOnly);
+
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    new PieceCache(directory).loadPieces();
+
+    assertThat(Files.getPosixFilePermissions(directory)).isEqualTo(ownerOnly);
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.client.logic.Transfer;
+import com.sowatch.client.transfer.Download;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Endpoint;
@@ -28,6 +30,7 @@ import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.protocol.content.TreeWriter;
 import com.sowatch.protocol.wire.TrackerCodec;
 import com.sowatch.source.http.ByteRange;
+import com.sowatch.source.runtime.IoThreads;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -146,6 +149,35 @@ class ViewerBlockTest extends ViewerFixture {
     assertThat(Channels.newInputStream(channel).readNBytes(2 * BLOCK_BYTES))
         .isEqualTo(Arrays.copyOfRange(content, 900_000, 900_000 + 2 * BLOCK_BYTES));
     assertThat(transfers).noneMatch(transfer -> transfer.outcome() == Outcome.VERIFIED);
+  }
+
+  @Test
+  void pieceOfATransferThatIsCancelledAfterItsLastByteIsCounted() throws Exception {
+    var threads = resources.push(new IoThreads(1, 1));
+    var started = new CompletableFuture<Transfer>();
+    var interceptor =
+        new ViewerInterceptor() {
+          @Override
+          public void onTransferStarted(Transfer transfer) {
+            started.complete(transfer);
+          }
+        };
+    Viewer viewer =
+        resources.push(createBuilder().setThreads(threads).setInterceptor(interceptor).start());
+    OpenTitle title = viewer.openTitle("title");
+    title.getManifest();
+    var diskRelease = new CompletableFuture<Boolean>();
+    resources.<AutoCloseable>push(() -> diskRelease.complete(true));
+    threads.getDiskExecutor().execute(diskRelease::join);
+    title.openChannel().read(ByteBuffer.allocate(1));
+    Download download = PieceTransfers.getDownload(started.join());
+    await().until(() -> download.getReceivedBytes() == TITLE.pieceBytes());
+
+    title.playByClock(1);
+    await().until(() -> transfers.stream().anyMatch(transfer -> transfer.piece() == 0));
+    diskRelease.complete(true);
+
+    await().until(() -> viewer.getStatistics().pieceCount() == 2);
   }
 
   @Test

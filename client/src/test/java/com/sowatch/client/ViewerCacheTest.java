@@ -21,6 +21,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,6 +170,20 @@ class ViewerCacheTest extends ViewerFixture {
       renewCredential();
     }
     assertThat(loadCachedPieces()).containsExactly(new PieceId(2, 0));
+  }
+
+  @Test
+  void newPeerIdBeforeTheFirstTitleDeletesTheCachedFiles() throws IOException {
+    publishTitle(1, 1, 1_000);
+    try (Viewer viewer = createBuilder().start()) {
+      readTitle(viewer, 1);
+    }
+    startViewer();
+
+    peerId = 2;
+    suspendedMs.addAndGet(validitySeconds * 1_000 / 2);
+
+    await().until(() -> Files.notExists(stateDirectory.resolve("cache/1/0")));
   }
 
   @Test

@@ -103,6 +103,7 @@ public final class OriginConnections {
           OriginRequest request = null;
           try {
             request = createServiceRequest(descriptor, name);
+            request.setReuseListener(() -> download.isConnectionReused = true);
             fetch.attachRequest(request::close, request::getConnectedMs);
             if (offset >= 0) {
               request.openRange(offset, length);

@@ -1,6 +1,7 @@
 package com.sowatch.client.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sowatch.client.MockServers;
 import com.sowatch.protocol.Endpoint;
@@ -16,11 +17,13 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +90,44 @@ class DownloaderTest {
       }
 
       assertThat(clientAddresses).hasSize(3);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void silentReusedConnectionClosesTheIdleOnes() throws Exception {
+    HttpServer server = MockServers.createServer();
+    server.createContext("/silent", _ -> {});
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 1);
+          exchange.getResponseBody().write(0);
+          exchange.close();
+        });
+    server.start();
+    try (var threads = new IoThreads(1, 1)) {
+      var source =
+          new SourceAddress(
+              Endpoint.fromSocketAddress(server.getAddress()), MockServers.FINGERPRINT);
+      EventLoop eventLoop = threads.getEventLoops().next();
+      var downloader = new Downloader(eventLoop, null);
+      var endedCount = new CountDownLatch(3);
+      List<Download> downloads =
+          Stream.generate(
+                  () -> new Download(source, "/", "pass", 0, 1, _ -> endedCount.countDown()))
+              .limit(3)
+              .toList();
+      eventLoop.execute(() -> downloads.forEach(downloader::startDownload));
+      assertThat(endedCount.await(30, TimeUnit.SECONDS)).isTrue();
+
+      eventLoop.execute(
+          () -> downloader.startDownload(new Download(source, "/silent", "pass", 0, 1, _ -> {})));
+
+      await()
+          .atMost(15, TimeUnit.SECONDS)
+          .until(() -> downloads.stream().filter(Download::isConnected).count() == 1);
     } finally {
       server.stop(0);
     }

@@ -58,6 +58,20 @@ class MetadataFetcherTest {
   }
 
   @Test
+  void serverIsAskedAgainIfAReusedConnectionIsSilent() {
+    startFetch(1);
+    channel.runPendingTasks();
+    Download first = listRunningDownloads().get(0);
+    first.isConnectionReused = true;
+    startMsByDownload.put(first, 1_000_000);
+
+    runUntil(12_000);
+
+    assertThat(result).isCompleted();
+    assertThat(startMsByDownload).hasSize(2);
+  }
+
+  @Test
   void fasterServerOvertakesSlowOnes() {
     bytesPerStepByServer = server -> server < 3 ? 200 : Integer.MAX_VALUE;
 

@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,18 +215,21 @@ public final class MultiAddressClient {
       if (startedCount < attemptLimit) {
         runAfter(attemptDelay, () -> startAttempt(attemptIndex + 1));
       } else if (retriesServerErrors) {
-        runAfter(attemptDelay, this::repeatRequest);
-        runAfter(attemptDelay.multipliedBy(3), this::repeatRequest);
+        runAfter(attemptDelay, () -> repeatRequest(this::sendToIndex));
+        runAfter(attemptDelay.multipliedBy(3), () -> repeatRequest(this::sendOnNewConnection));
       }
     }
 
     private CompletableFuture<HttpResponse<byte[]>> sendToIndex(int index) {
-      long startMs = MonotonicClock.readMs();
-      CompletableFuture<HttpResponse<byte[]>> attempt =
+      return measureResponse(
           index == 0
               ? cancelWithResult(
                   httpClient.sendAsync(request, BoundedBody.createHandler(maxResponseBytes)))
-              : sendToAddress(addresses.get(index));
+              : sendToAddress(addresses.get(index)));
+    }
+
+    private <T> CompletableFuture<T> measureResponse(CompletableFuture<T> attempt) {
+      long startMs = MonotonicClock.readMs();
       return attempt.thenApply(response -> {
         long nowMs = MonotonicClock.readMs();
         long delayMs = attemptDelay.toMillis();
@@ -240,25 +244,35 @@ public final class MultiAddressClient {
       return cancelWithResult(getDirectedClient().sendAsync(address, request, maxResponseBytes));
     }
 
+    /** A pool may have any number of dead connections. Only {@code httpClient} can use a proxy. */
+    private CompletableFuture<HttpResponse<byte[]>> sendOnNewConnection(int index) {
+      if (addresses.isEmpty()) {
+        return sendToIndex(index);
+      }
+      var client = new DirectedClient(httpClient, EXECUTOR);
+      var unused = result.whenCompleteAsync((response, error) -> client.close(), EXECUTOR);
+      return measureResponse(client.sendAsync(addresses.get(index), request, maxResponseBytes));
+    }
+
     private <T> CompletableFuture<T> cancelWithResult(CompletableFuture<T> attempt) {
       var unused = result.whenComplete((response, error) -> attempt.cancel(true));
       return attempt;
     }
 
     /** A pooled connection may have died silently. It is busy, so a repetition gets another. */
-    private void repeatRequest() {
+    private void repeatRequest(IntFunction<CompletableFuture<HttpResponse<byte[]>>> sender) {
       if (!result.isDone()) {
         if (isRepeatable) {
-          runAfter(Duration.ofMillis(extraDelayMs), this::sendToPendingIndexes);
+          runAfter(Duration.ofMillis(extraDelayMs), () -> sendToPendingIndexes(sender));
         }
         var unused = sendToNewAddresses();
       }
     }
 
-    private void sendToPendingIndexes() {
+    private void sendToPendingIndexes(IntFunction<CompletableFuture<HttpResponse<byte[]>>> sender) {
       if (!result.isDone()) {
         for (int index : pendingIndexes) {
-          var unused = sendToIndex(index).thenAcceptAsync(this::onRepeatedResponse, EXECUTOR);
+          var unused = sender.apply(index).thenAcceptAsync(this::onRepeatedResponse, EXECUTOR);
         }
       }
     }

@@ -90,6 +90,7 @@ public final class OriginClient implements AutoCloseable {
 
   private final Settings settings;
   private final CloseableHttpClient client;
+  private final StaleConnectionEvictor evictor;
 
   /** Rotates a name's addresses, since a caller may give up before a silent one has timed out. */
   private final AtomicInteger failureCount = new AtomicInteger();
@@ -127,6 +128,7 @@ public final class OriginClient implements AutoCloseable {
             .setValidateAfterInactivity(TimeValue.ofSeconds(1))
             .build());
     client = HttpClients.createMinimal(pool);
+    evictor = new StaleConnectionEvictor(pool);
   }
 
   public OriginRequest createRequest(URI url) {
@@ -140,16 +142,22 @@ public final class OriginClient implements AutoCloseable {
 
   ClassicHttpResponse openResponse(URI url, ClassicHttpRequest message, HttpClientContext context)
       throws IOException {
+    evictor.recordStart(context);
+    ClassicHttpResponse response = null;
     try {
-      return client.executeOpen(
-          new HttpHost(url.getScheme(), Urls.parseHost(url), Urls.parsePort(url)),
-          message,
-          context);
+      response =
+          client.executeOpen(
+              new HttpHost(url.getScheme(), Urls.parseHost(url), Urls.parsePort(url)),
+              message,
+              context);
+      return response;
     } catch (IOException e) {
       if (context.getEndpointDetails() == null) {
         failureCount.incrementAndGet();
       }
       throw e;
+    } finally {
+      evictor.recordEnd(context, response != null);
     }
   }
 

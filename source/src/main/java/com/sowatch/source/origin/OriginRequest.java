@@ -73,6 +73,7 @@ public final class OriginRequest implements AutoCloseable {
   private long fileLength = -1;
   private int lastStatus;
   private volatile long connectedMs = -1;
+  private Runnable reuseListener = () -> {};
 
   OriginRequest(OriginClient client, URI url) {
     this.client = client;
@@ -84,6 +85,11 @@ public final class OriginRequest implements AutoCloseable {
   public OriginRequest setAuthorization(String value) {
     headers.put(HttpHeaders.AUTHORIZATION, value);
     return this;
+  }
+
+  /** {@code listener} runs when the request is sent on a pooled connection, which may be dead. */
+  public void setReuseListener(Runnable listener) {
+    reuseListener = listener;
   }
 
   /** Returns when the request was sent on a connection, by {@link MonotonicClock}; or -1. */
@@ -300,6 +306,9 @@ public final class OriginRequest implements AutoCloseable {
             public void setEndpointDetails(EndpointDetails details) {
               super.setEndpointDetails(details);
               connectedMs = MonotonicClock.readMs();
+              if (details.getResponseCount() > 0) {
+                reuseListener.run();
+              }
             }
           };
       try {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sowatch.protocol.io.ServiceRequests;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.tls.Certificates;
+import com.sowatch.testing.ExpectedFailure;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -28,12 +29,15 @@ import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
@@ -277,6 +281,45 @@ class MultiAddressClientTest {
     }
 
     assertThat(requestCount).hasValue(sentCount);
+  }
+
+  @Test
+  void requestOutlastsAPoolOfDeadConnections() throws Exception {
+    resolver = host -> new InetAddress[] {firstAddress};
+    startService("localhost", Duration.ofMillis(100));
+    List<HttpExchange> pooled = new CopyOnWriteArrayList<>();
+    Set<InetSocketAddress> deadAddresses = ConcurrentHashMap.newKeySet();
+    startFirstService(exchange -> {
+      if (pooled.size() < 4) {
+        pooled.add(exchange);
+        deadAddresses.add(exchange.getRemoteAddress());
+        for (HttpExchange held : pooled.size() == 4 ? pooled : List.<HttpExchange>of()) {
+          held.sendResponseHeaders(200, -1);
+        }
+      } else if (!deadAddresses.contains(exchange.getRemoteAddress())) {
+        exchange.sendResponseHeaders(200, -1);
+      }
+    });
+    for (var response : Stream.generate(() -> sendRequest("")).limit(4).toList()) {
+      awaitResponse(response);
+    }
+
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedFailure("repeated-requests")
+  void firstRequestOutlastsAHungBackend() throws Exception {
+    resolver = host -> new InetAddress[] {firstAddress};
+    startService("localhost", Duration.ofMillis(100));
+    var requestCount = new AtomicInteger();
+    startFirstService(exchange -> {
+      if (requestCount.incrementAndGet() > 1) {
+        exchange.sendResponseHeaders(200, -1);
+      }
+    });
+
+    assertThat(sendRequest("")).succeedsWithin(Duration.ofSeconds(2));
   }
 
   private void poolConnection() throws Exception {
