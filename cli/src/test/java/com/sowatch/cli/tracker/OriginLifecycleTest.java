@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -168,6 +169,9 @@ class OriginLifecycleTest {
     unsignedRequestCount.addAndGet(token.isEmpty() ? 1 : 0);
     if (status != null) {
       if (status == 0) {
+        // The origin recovers before the timeout of the viewer's HTTP client would report it.
+        CompletableFuture.delayedExecutor(4, TimeUnit.SECONDS)
+            .execute(() -> statusesByToken.remove(token));
         testEnd.join();
       }
       throw new HttpError(status == 0 ? 503 : status, "the test's fault");
