@@ -8,6 +8,6 @@ Found by a model testing origins. A playlist on nginx named `seg.ts?n=0` to `seg
 
 **Fix.** `publish` refuses a title on an origin that names one path with different queries. [origins-5](origins-5.md) remains.
 
-**Cost.** It also refuses byte ranges of one file that each have their own token.
+**Cost.** Byte ranges of one file may each have their own token. `publish` then reads each such range twice more, to compare it with the file.
 
 **Test.** `OriginTitleTest.filesThatDifferOnlyInTheirQueriesAreRefused` failed without the fix.

@@ -19,8 +19,6 @@ Three DASH periods that played one file made a title of 2 Mbit/s one of 60 Mbit/
 
 **Digests.** A track's pace is part of the manifest. It keeps its earlier value if that is within 10%, so that only wrongly paced titles need `--replace`.
 
-**Limit.** The segment index is not read, so an indexed file whose periods omit its start or end is still paced too fast.
+**The index.** Periods that omit a file's start or end still gave too high a bitrate. `IndexDuration` now reads the MP4 segment index or the WebM duration, which costs one request for each such file on an origin.
 
 **Test.** `SharedFileTest` fails with the first rendition's duration.
-
-**Remaining limit.** DASH periods that omit the start or end of an indexed file are prefetched too fast.

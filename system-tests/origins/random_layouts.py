@@ -23,6 +23,7 @@ from single_tracker_cluster import start_single_tracker_cluster
 LAYOUT_COUNT = 24
 ORIGIN_HOST, FRONT_END_HOST = "127.0.30.1:8080", "127.0.30.2:8080"
 DIRECTORIES = ["", "a/", "v2/", "v2/a/"]
+DIRECTORIES += [f"{directory}b/" for directory in DIRECTORIES]
 ERROR_BODIES = [b"<!doctype html><p>Sign in", b'{"error": 1}', b"<Error>denied</Error>", b"Expired"]
 HLS = "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:1,\n{}\n#EXTINF:1,\n{}\n#EXT-X-ENDLIST\n"
 MASTER = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=100000\n{}\n"
@@ -65,6 +66,8 @@ def generate_layout(generator: random.Random, name: str) -> Layout:
     kind = generator.choice(["media", "master", "mpd", "mpd"])
     if kind == "mpd":
         outer, inner = choose_directory("", "a/"), choose_directory("")
+        # ffmpeg follows the standard for a relative inner base only below an absolute URL.
+        inner = "b/" if outer.startswith("http") and not inner else inner
         bases = [f"<BaseURL>{base}</BaseURL>" if base else "" for base in (outer, inner)]
         directory = choose_directory("")
         references = [directory + file + query for file in ("init.mp4", "0.m4s", "1.m4s")]
@@ -134,7 +137,7 @@ class OriginServer(ThreadingHTTPServer):
 def encode_segments(index: int) -> None:
     directory = Path(f"encoding-{index}")
     directory.mkdir()
-    source = f"testsrc2=size=160x90:rate=10:duration=2,hue=h={60 * index}"
+    source = f"testsrc2=size=160x90:rate=10:duration=2,hue=h={40 * index}"
     for options, pattern in (("", "%d.ts"), ("-hls_segment_type fmp4", "%d.m4s")):
         run_command(
             f"ffmpeg -v error -y -f lavfi -i {source} -c:v libx264 -preset ultrafast -g 10 -f hls"
@@ -183,4 +186,4 @@ def check_layouts() -> tuple[bool, str]:
     return not problems, f"{compared_count} compared, {refused_count} refused; problems: {problems}"
 
 
-run_test(check_layouts, seconds=120, cores=1, variants=("seed-2",))
+run_test(check_layouts, seconds=150, cores=1, variants=("seed-2",))

@@ -136,6 +136,17 @@ class OriginLayoutTest {
   }
 
   @Test
+  void byteRangesMayHaveTheirOwnQueriesUnlessThoseSelectOtherBytes() {
+    String playlist =
+        formatMedia("#EXT-X-BYTERANGE:2500@0\n1.ts?token=1", "#EXT-X-BYTERANGE:2500\n1.ts?%s");
+    textsByName.put("tokens.m3u8", playlist.replace("%s", "token=2"));
+    textsByName.put("selected.m3u8", playlist.replace("%s", "language=de"));
+
+    assertThat(publishTitle("tokens", "/tokens.m3u8")).isEmpty();
+    assertThat(publishTitle("selected", "/selected.m3u8")).contains("different queries");
+  }
+
+  @Test
   void masterPlaylistThatEndsEarlyOnceIsRefused() {
     String start = formatMaster("a.m3u8");
     textsByName.put("index.m3u8", start + "#EXT-X-STREAM-INF:BANDWIDTH=2\nb/a.m3u8\n");

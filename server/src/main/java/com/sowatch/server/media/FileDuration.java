@@ -32,6 +32,7 @@ final class FileDuration {
 
   private final List<Use> uses = new ArrayList<>();
   private double wholeSeconds;
+  private double indexSeconds;
   private double mediaStartSeconds = Double.POSITIVE_INFINITY;
   private double mediaEndSeconds = Double.NEGATIVE_INFINITY;
 
@@ -44,6 +45,15 @@ final class FileDuration {
   void addInterval(double startSeconds, double seconds) {
     mediaStartSeconds = Math.min(mediaStartSeconds, startSeconds);
     mediaEndSeconds = Math.max(mediaEndSeconds, startSeconds + seconds);
+  }
+
+  boolean hasInterval() {
+    return mediaEndSeconds >= mediaStartSeconds;
+  }
+
+  /** Records the time that the file's index states. Intervals may omit its start or its end. */
+  void setIndexSeconds(double seconds) {
+    indexSeconds = seconds;
   }
 
   /** Records a segment that is a byte range. A rendition's calls must be consecutive. */
@@ -78,7 +88,7 @@ final class FileDuration {
       covered.add(use.span);
     }
     if (mediaEndSeconds > mediaStartSeconds || coveredBytes == 0) {
-      return Math.max(mediaEndSeconds - mediaStartSeconds, coveredSeconds);
+      return Math.max(Math.max(mediaEndSeconds - mediaStartSeconds, indexSeconds), coveredSeconds);
     }
     return byteCount * Math.min(coveredSeconds / coveredBytes, findFastestSecondsPerByte());
   }

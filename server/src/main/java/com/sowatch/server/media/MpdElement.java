@@ -1,6 +1,7 @@
 package com.sowatch.server.media;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +11,11 @@ import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
+import javax.xml.transform.TransformerException;
+import javax.xml.transform.TransformerFactory;
+import javax.xml.transform.dom.DOMSource;
+import javax.xml.transform.stream.StreamResult;
+import org.w3c.dom.Attr;
 import org.w3c.dom.Element;
 import org.w3c.dom.Node;
 import org.w3c.dom.NodeList;
@@ -19,6 +25,9 @@ import org.xml.sax.helpers.DefaultHandler;
 
 /** An element of an MPD. Names are matched in any namespace, as players do. */
 record MpdElement(Element element) {
+  private static final List<String> FONT_NAMESPACES =
+      List.of("urn:dvb:dash:dash-extensions:2014-1", "urn:dvb:dash-extensions:2014-1");
+
   static MpdElement parseDocument(byte[] bytes) throws IOException {
     try {
       DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultNSInstance();
@@ -48,7 +57,7 @@ record MpdElement(Element element) {
 
   /** Returns the font that a descriptor names, by ETSI TS 103 285 section 7.2.1. */
   Optional<String> findFontUrl() {
-    return Stream.of("urn:dvb:dash:dash-extensions:2014-1", "urn:dvb:dash-extensions:2014-1")
+    return FONT_NAMESPACES.stream()
         .map(namespace -> element.getAttributeNS(namespace, "url"))
         .filter(url -> !url.isBlank())
         .findFirst();
@@ -58,6 +67,34 @@ record MpdElement(Element element) {
   Optional<String> findLink() {
     return Optional.of(element.getAttributeNS("http://www.w3.org/1999/xlink", "href").strip())
         .filter(link -> !link.isEmpty());
+  }
+
+  void prefixFontUrl(String prefix) {
+    for (String namespace : FONT_NAMESPACES) {
+      Attr url = element.getAttributeNodeNS(namespace, "url");
+      if (url != null && !PackageDirectory.isRemote(url.getValue())) {
+        url.setValue(prefix + url.getValue().strip());
+      }
+    }
+  }
+
+  /** Adds a first child with the name and attributes of {@code original}, and with {@code text}. */
+  void prependCopy(MpdElement original, String text) {
+    Node copy = original.element.cloneNode(false);
+    copy.setTextContent(text);
+    element.insertBefore(copy, element.getFirstChild());
+  }
+
+  byte[] serializeDocument() throws IOException {
+    var output = new ByteArrayOutputStream();
+    try {
+      TransformerFactory.newDefaultInstance()
+          .newTransformer()
+          .transform(new DOMSource(element.getOwnerDocument()), new StreamResult(output));
+    } catch (TransformerException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    return output.toByteArray();
   }
 
   void removeFromDocument() {

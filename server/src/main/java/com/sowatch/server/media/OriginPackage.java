@@ -16,11 +16,14 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -46,6 +49,12 @@ public final class OriginPackage implements PackageFiles {
 
   /** Their bytes have the rewriter's placeholders. */
   private final Map<String, WholeFile> playlistsByPath = new HashMap<>();
+
+  /** An alias names a file with another query than its first URL, as for a token of one range. */
+  private final Map<String, URI> latestAliasesByPath = new HashMap<>();
+
+  private final Map<URI, String> uncheckedPathsByAlias = new HashMap<>();
+  private final Set<URI> checkedAliases = new HashSet<>();
 
   /** Whether the origin reads a plus sign in a path as a space, as S3 does; null until needed. */
   private @Nullable Boolean isPlusASpace;
@@ -94,9 +103,9 @@ public final class OriginPackage implements PackageFiles {
             CONCURRENT_REQUEST_COUNT, Thread.ofPlatform().daemon().factory());
     try {
       var files = new OriginPackage(reader, executor);
-      FileIndex index =
-          files.rewritePlaylists(
-              PackageReader.readIndex(files, files.entryPath, pieceBytes), isQueryPrivate);
+      FileIndex index = PackageReader.readIndex(files, files.entryPath, pieceBytes);
+      files.checkAliases();
+      index = files.rewritePlaylists(index, isQueryPrivate);
       if (isQueryPrivate) {
         PrivateQuery.checkAbsent(reader.getUrl(), index);
       }
@@ -129,6 +138,9 @@ public final class OriginPackage implements PackageFiles {
       path = path.replace('+', ' ');
     }
     addPlayerUrl(path, url);
+    if (latestAliasesByPath.containsKey(path) && playlistsByPath.containsKey(path)) {
+      throw describeAliasedFile(path);
+    }
     return path;
   }
 
@@ -157,6 +169,26 @@ public final class OriginPackage implements PackageFiles {
           checkKind(PackageDirectory.quoteText(path), sample, kind);
           return sample.byteCount();
         }));
+  }
+
+  @Override
+  public void addRange(String path, long startOffset, long endOffset) throws IOException {
+    URI alias = latestAliasesByPath.get(path);
+    if (alias == null) {
+      return;
+    }
+    if (endOffset == 0) {
+      throw describeAliasedFile(path);
+    }
+    checkedAliases.add(alias);
+    uncheckedPathsByAlias.remove(alias);
+    try {
+      if (!requests.hasEqualRange(path, getByteCount(path), alias, startOffset, endOffset)) {
+        throw describeAliasedFile(path);
+      }
+    } catch (OriginException e) {
+      throw describeFailure(path, e);
+    }
   }
 
   @Override
@@ -220,7 +252,7 @@ public final class OriginPackage implements PackageFiles {
     return new String(file.bytes().array(), ISO_8859_1).lines().count();
   }
 
-  private FileIndex rewritePlaylists(FileIndex index, boolean removesQueries) {
+  private FileIndex rewritePlaylists(FileIndex index, boolean removesQueries) throws IOException {
     List<FileIndex.Entry> entries = new ArrayList<>();
     for (FileIndex.Entry file : index.files()) {
       if (byteCounts.containsKey(file.path())) {
@@ -245,10 +277,13 @@ public final class OriginPackage implements PackageFiles {
               + " stands for two URLs, because of a redirect or their schemes; publish the URL"
               + " that the redirect leads to, and name each file by one URL");
     }
-    if (!Objects.equals(earlierUrl.getRawQuery(), url.getRawQuery())) {
-      throw new IOException(
-          PackageDirectory.quoteText(path)
-              + " is named with different queries; each file needs a path of its own");
+    if (Objects.equals(earlierUrl.getRawQuery(), url.getRawQuery())) {
+      latestAliasesByPath.remove(path);
+    } else {
+      latestAliasesByPath.put(path, url);
+      if (!checkedAliases.contains(url)) {
+        uncheckedPathsByAlias.put(url, path);
+      }
     }
     // S3 refuses a parameter that the signature does not cover.
     if (reader.signsEachFile()
@@ -257,6 +292,19 @@ public final class OriginPackage implements PackageFiles {
       throw new IOException(
           PackageDirectory.quoteText(path) + " is named with a versionId; expected its path alone");
     }
+  }
+
+  /** Throws if an alias was not that of a byte range. */
+  private void checkAliases() throws IOException {
+    if (!uncheckedPathsByAlias.isEmpty()) {
+      throw describeAliasedFile(Collections.min(uncheckedPathsByAlias.values()));
+    }
+  }
+
+  private static IOException describeAliasedFile(String path) {
+    return new IOException(
+        PackageDirectory.quoteText(path)
+            + " is named with different queries; each file needs a path of its own");
   }
 
   /** Viewers encode a plus sign, so such an origin's files get paths with spaces. */

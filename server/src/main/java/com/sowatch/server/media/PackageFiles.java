@@ -22,6 +22,12 @@ interface PackageFiles {
    */
   void addFile(String path, FileKind kind) throws IOException;
 
+  /**
+   * Announces the bytes that the latest reference to an added file names. {@code endOffset} is 0
+   * for the file's end.
+   */
+  default void addRange(String path, long startOffset, long endOffset) throws IOException {}
+
   /** Returns the length of a file that was added. */
   long getByteCount(String path) throws IOException;
 

@@ -2,6 +2,7 @@ package com.sowatch.server.media;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sowatch.protocol.OriginFiles;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.protocol.io.Urls;
@@ -12,6 +13,8 @@ import com.sowatch.source.origin.OriginException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -23,6 +26,8 @@ import java.util.regex.Pattern;
 final class PlayerRequests {
   private static final Pattern PLAYLIST_START_PATTERN =
       Pattern.compile("\\uFEFF?\\s*(?:#EXTM3U|(?=<)[^\\x00]*<(?:\\w+:)?MPD[\\s>])");
+
+  private static final int COMPARED_BYTES = 4 << 20;
 
   private final OriginReader reader;
 
@@ -87,6 +92,22 @@ final class PlayerRequests {
       }
     }
     return sample;
+  }
+
+  /** Returns whether {@code alias} has the same bytes in a range as the file that is published. */
+  boolean hasEqualRange(String path, long byteCount, URI alias, long startOffset, long endOffset)
+      throws IOException {
+    var files = new OriginFiles(List.of(new OriginFiles.Extent(path, 0, 0, byteCount, List.of())));
+    OriginReader aliasReader = reader.withoutPlayerUrls();
+    aliasReader.setPlayerUrl(path, reader.addPublishedQuery(alias));
+    for (long offset = startOffset; offset < endOffset; offset += COMPARED_BYTES) {
+      int length = (int) Math.min(COMPARED_BYTES, endOffset - offset);
+      if (!Arrays.equals(
+          reader.readRange(files, offset, length), aliasReader.readRange(files, offset, length))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns nothing if the origin refuses the request, or answers it with an error body. */

@@ -6,6 +6,7 @@ import com.sowatch.protocol.content.TitleOrigins;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,13 +88,17 @@ final class PlaylistRewriter {
   }
 
   /** Call once every playlist has been read. */
-  byte[] replacePlaceholders(byte[] playlist, String path) {
-    return replaceMatches(
-        playlist,
-        placeholderPattern,
-        match ->
-            relativePrefixesByIndex.getOrDefault(
-                Integer.valueOf(match.group(1)), formatRelativePrefix(path)));
+  byte[] replacePlaceholders(byte[] playlist, String path) throws IOException {
+    byte[] result =
+        replaceMatches(
+            playlist,
+            placeholderPattern,
+            match ->
+                relativePrefixesByIndex.getOrDefault(
+                    Integer.valueOf(match.group(1)), formatRelativePrefix(path)));
+    return isMpd(path) && !Arrays.equals(result, playlist)
+        ? BaseUrlMerger.mergeBaseUrls(result)
+        : result;
   }
 
   /** Removes the query of each reference to a file of the title, which viewers ignore. */

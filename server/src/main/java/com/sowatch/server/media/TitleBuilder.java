@@ -22,6 +22,9 @@ final class TitleBuilder {
   /** Initialization data is usually 1 KB, and a segment index 12 bytes for each segment. */
   private static final int MAX_HEAD_BYTES = 1 << 20;
 
+  /** An MPD need not say where a file's index ends. This covers three hours of 2 s segments. */
+  private static final int MIN_INDEX_READ_BYTES = 64 << 10;
+
   private static final int MAX_SMALL_FILE_BYTES = 4_096;
   private static final int MAX_SEGMENT_COUNT = 1_000_000;
 
@@ -80,6 +83,7 @@ final class TitleBuilder {
     void addSegment(String path, long startOffset, long endOffset, double seconds)
         throws IOException {
       MediaFile file = addTimedFile(path, endOffset, seconds);
+      directory.addRange(path, startOffset, endOffset);
       if (startOffset == 0 && endOffset == 0) {
         file.duration.addWholeFile(seconds);
         return;
@@ -93,7 +97,13 @@ final class TitleBuilder {
     /** Adds a file whose index ends at {@code indexEnd}, to be played from a time of its own. */
     void addIndexedFile(String path, long indexEnd, double mediaStartSeconds, double seconds)
         throws IOException {
-      addTimedFile(path, indexEnd, seconds).duration.addInterval(mediaStartSeconds, seconds);
+      MediaFile file = addTimedFile(path, indexEnd, seconds);
+      if (!file.duration.hasInterval()) {
+        int length =
+            (int) Math.min(file.getByteCount(), Math.max(file.headLength, MIN_INDEX_READ_BYTES));
+        file.duration.setIndexSeconds(IndexDuration.parseSeconds(directory.readHead(path, length)));
+      }
+      file.duration.addInterval(mediaStartSeconds, seconds);
     }
 
     private MediaFile addTimedFile(String path, long endOffset, double seconds) throws IOException {
@@ -114,6 +124,7 @@ final class TitleBuilder {
     /** Adds what players need before any segment: a file up to {@code endOffset}, or 0 for all. */
     void addHead(String path, long endOffset) throws IOException {
       MediaFile file = addFile(path, endOffset, FileKind.MEDIA);
+      directory.addRange(path, 0, endOffset);
       long length = endOffset == 0 ? file.getByteCount() : endOffset;
       if (length <= MAX_HEAD_BYTES) {
         file.headLength = Math.max(file.headLength, (int) length);

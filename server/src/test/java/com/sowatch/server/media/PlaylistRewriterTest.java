@@ -3,9 +3,11 @@ package com.sowatch.server.media;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,16 +28,28 @@ class PlaylistRewriterTest {
           a.m3u8     | https://cdn.example.com.other.test/film/1.ts        |
           a.m3u8     | v/film/1.ts                                         |
           """)
-  void changesOnlyMediaReferencesIntoTheDirectory(String path, String line, String expected) {
+  void changesOnlyMediaReferencesIntoTheDirectory(String path, String line, String expected)
+      throws IOException {
     URI url = URI.create("https://cdn.example.com/film/master.m3u8?token=1");
+    String start = path.endsWith(".mpd") ? "<!---->\n" : "#\n";
     var rewriter = new PlaylistRewriter();
 
     byte[] result =
         rewriter.replacePlaceholders(
-            rewriter.insertPlaceholders(("#\n" + line).getBytes(UTF_8), path, List.of(url)), path);
+            rewriter.insertPlaceholders((start + line).getBytes(UTF_8), path, List.of(url)), path);
 
     assertThat(new String(result, UTF_8))
-        .isEqualTo("#\n" + Objects.requireNonNullElse(expected, line));
+        .isEqualTo(start + Objects.requireNonNullElse(expected, line));
+  }
+
+  @Test
+  void nestedBaseUrlsAreMergedSoThatFfmpegResolvesThemAlike() throws IOException {
+    String mpd = "<MPD><BaseURL>a/</BaseURL><Period><BaseURL>../</BaseURL></Period><Period/></MPD>";
+
+    assertThat(BaseUrlMerger.mergeBaseUrls(mpd.getBytes(UTF_8)))
+        .asString(UTF_8)
+        .endsWith(
+            "<MPD><Period><BaseURL>a/../</BaseURL></Period><Period><BaseURL>a/</BaseURL></Period></MPD>");
   }
 
   @ParameterizedTest

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.sowatch.protocol.Track;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Arrays;
+import java.util.HexFormat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +36,23 @@ class SharedFileTest extends PackageFixture {
                   .formatted(parts[0])));
     }
     writeText("a.mpd", "<MPD>" + xml + "</MPD>");
+
+    assertPieceDurationMs(1_000);
+  }
+
+  /** An MP4 index of two segments of 30 s, and the start of a WebM file of 60,000 ms. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "00000008667479700000003873696478 00000000 00000001 000003e8 0000000000000000 00000002"
+            + " 000075300000753090000000 000075300000753090000000",
+        "1a45dfa380 18538067ff ec8100 1549a9668e 2ad7b1830f4240 448984476a6000"
+      })
+  void periodOmitsTheStartAndEndOfAnIndexedFile(String hex) throws IOException {
+    byte[] start = HexFormat.of().parseHex(hex.replace(" ", ""));
+    Files.write(root.resolve("v.mp4"), Arrays.copyOf(start, 60_000));
+    String base = "<SegmentBase presentationTimeOffset='20'/>";
+    writeText("a.mpd", "<MPD>" + formatPeriod("6", base) + "</MPD>");
 
     assertPieceDurationMs(1_000);
   }

@@ -1,0 +1,11 @@
+# unknown-key-method: keys of `AES-256` or `SAMPLE-AES-CENC` are refused
+
+Status: fixed
+
+Found by a model testing cases from other projects' bug reports. The error was "No enum constant".
+
+**Cause.** m3u8-parser converts every tag strictly, also those that Sowatch does not use.
+
+**Fix.** `HlsSegments` reads only the tags that locate or time a segment, and its errors name the tag. The library is gone.
+
+**Test.** `TitleSourceTest.tagMayHaveAFormThatOnlyPlayersKnow`, and the system test `field/unknown_key_method`.
