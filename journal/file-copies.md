@@ -27,6 +27,19 @@ A wrong guess: every `status` at first made each tracker list its directory. At 
 
 Map history is copied as the peer's own files. The former repair fetched a snapshot for each version, and each snapshot displaced one of the four that define the retention. For the same reason, the snapshot with which a tracker has caught up is deleted once deltas yield its version. A peer whose versions have other ids than those known here is of a lost history, and is skipped.
 
+## At full size
+
+`origins/random_replacements` ran once with 40,000 titles and seed 2, on up to five trackers that shared four busy cores, without the optimizing compiler. The trees had 4 kB each, so the times show the cost of a file and not of its bytes. Beside the steps, 686 titles and map versions were published, and 681 titles moved. No manifest, tree, origin or map version lacked a copy afterwards.
+
+| Step | Seconds |
+|---|---|
+| Add a tracker, and remove a running one, while a second new one copies | 190 |
+| Replace a dead tracker: 80,000 files | 106 |
+| Replace a disk | 130 |
+| Add a tracker, and remove a running one | 164 |
+
+The processors were the limit, at about 3 ms a file on both sides together.
+
 ## Costs
 
 - A new tracker or disk is ready only after it has copied its trees. A removal takes as long as the others need for its share.

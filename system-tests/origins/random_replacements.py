@@ -260,4 +260,4 @@ def check_replacements() -> tuple[bool, str]:
     )
 
 
-run_test(check_replacements, seconds=400, cores=3)
+run_test(check_replacements, seconds=250, cores=3)
