@@ -10,6 +10,6 @@ Found by a model testing the operator's tools. Of two cloned hosts, one was cut 
 
 A stored id or the machine id would be cloned with the image. The address alone fails behind a proxy, and changes with a container's restart.
 
-**Cost.** A service that returns at another address without its files leaves an entry for 7 days, or until `catalogue forget`. A cut-off service can still be replaced wrongly, by a namesake that starts meanwhile with a copy of its current files, or with none and from the same address.
+**Cost.** Every start is now a registration, which delayed the first poll enough to fail `FirstDescriptorTest`, so a service waits up to 2 s for that poll before it listens. A service that returns at another address without its files leaves an entry for 7 days, or until `catalogue forget`. A cut-off service can still be replaced wrongly, by a namesake that starts meanwhile with a copy of its current files, or with none and from the same address.
 
 **Tests.** `FollowerConfirmationTest.accountServiceDoesNotConfirmForAnotherWithItsId`, `catalogue/equal_host_names_hide_account_service`.

@@ -63,6 +63,9 @@ public final class AccountService implements AutoCloseable {
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(2);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
+  /** The first poll waits until the trackers have registered this instance. */
+  private static final Duration FIRST_POLL_TIMEOUT = Duration.ofSeconds(2);
+
   /** A login token may list about 2,000 titles. */
   private static final int MAX_LOGIN_HEADER_BYTES = 64 << 10;
 
@@ -183,7 +186,7 @@ public final class AccountService implements AutoCloseable {
     follower.confirmRevocations(revocationFollower);
     follower.setInstanceIds(InstanceIds.drawId(resolveStateFile("instances")));
     follower.disableResigningSpread();
-    follower.startPolling(Duration.ZERO);
+    follower.startPolling(FIRST_POLL_TIMEOUT);
   }
 
   /** A wildcard or loopback address is the same on every host, so the host's name is added. */
