@@ -8,6 +8,6 @@ Found by a model testing outages. With only the established connections dropped,
 
 **Fix.** It repeats an unanswered request after 2 s and 6 s. The first connection is busy, so each repetition gets another, and a response closes the unanswered ones. A repetition counts only with status 200, 401, 404 or 410, since a busy service or a [proxy](reuse-1.md) may refuse it and still answer the original.
 
-**Cost.** A service that takes over 2 s gets a request twice, and over 6 s three times, which [repeated-requests](repeated-requests.md) limits. If a shared `HttpClient` has pooled three or more dead connections, a request can still time out; each such request closes three.
+**Cost.** A service that takes over 2 s gets a request twice, and over 6 s three times, which [repeated-requests](repeated-requests.md) limits. The second repetition uses a new connection, since a pool may have any number of dead ones. Behind a proxy it cannot, so three dead connections still time a request out there.
 
-**Test.** `MultiAddressClientTest.unansweredRequestIsRepeatedOnAnotherConnection` failed without the fix. In the reproduction, `openTitle` took 2.0 s and the searching viewer waited 3.2 s.
+**Test.** `MultiAddressClientTest.unansweredRequestIsRepeatedOnAnotherConnection` and `requestOutlastsAPoolOfDeadConnections` failed without the fix. In the reproduction, `openTitle` took 2.0 s and the searching viewer waited 3.2 s.

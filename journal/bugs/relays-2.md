@@ -12,6 +12,6 @@ The new process refuses the earlier tickets, so it ran no excess uploads.
 **Cause.** Nothing tied the record to the latest process that had used the directory.
 
 **Fix.** The record includes the directory's change time, and counts only while that is equal. A copy has another one, and a start of dc6fd203 or ec8b68cd replaces `map-version-copy`.
-Any other write to the directory after the last record only costs the hold. A rollback of a whole file system's snapshot keeps both change times, so it is not detected.
+Any other write to the directory after the last record only costs the hold. A rollback of a whole file system's snapshot keeps both change times, so it is not detected: the directory is then the same as if no later process had run. Only state outside the snapshot could show it, such as the shards' own, or else every restart must be held.
 
 **Tests.** `OfferLogTest.provesNothingAfterAProcessThatKeptNoRecord` and `provesNothingFromACopyWithAnOldChangeTime`.

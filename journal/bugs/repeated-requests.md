@@ -17,4 +17,4 @@ A lead from reading the fix of [outage-3](outage-3.md), which caused it. A real 
 
 **Cost.** A client's first request waits 20 s if it meets a dead connection or a hung backend, and one after a slow response up to 18 s. A name with several slow addresses still gets each request at all of them.
 
-**Test.** `MultiAddressClientTest.slowServiceGetsNoRepetitionsFromANewClient` fails without the fix. The two tests of repetitions now pool a connection first, and still fail without repetitions.
+**Test.** `MultiAddressClientTest.slowServiceGetsNoRepetitionsFromANewClient` fails without the fix. The two tests of repetitions now pool a connection first, and still fail without repetitions. `firstRequestOutlastsAHungBackend` is the expected failure for the cost: a new client cannot tell a hung backend from an overloaded service, where a repetition caused this bug.

@@ -1,0 +1,26 @@
+# Every read gets a transfer
+
+## Problem
+Slots were sized for one player's deadlines, and an awaited piece waited for a free one without a bound. [starved-playback](bugs/starved-playback.md) and [blocked-seek](bugs/blocked-seek.md) were two ways never to get one.
+
+## Options
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Count reads on demand as slots | It cures the first bug only |
+| End a transfer whose reader has been served | A gateway's reader fills a socket buffer, so it is blocked like any other |
+| Round-robin on the slots | Each turn closes a connection. Two readers on a slow link would reconnect every second |
+| Overlap without a limit | Hundreds of channels would each open a connection |
+| **Overlap after 1 s, up to 8 transfers; round-robin beyond** | The common case cancels nothing, and no reader waits for a whole piece |
+
+A turn lasts 4 s and at least one block. The job that has queued longest takes the next one; in the order of the reads, two groups of eight would alternate and starve a third.
+Titles without block hashes stay first come, first served: a piece is of no use before its end, so sharing the link would delay every reader.
+
+## Result
+Real processes on shaped loopback, one run each.
+
+| Case | Before | After |
+|---|---|---|
+| A segment beside six other readers, 20 Mbit/s | Failed after 60 s | At most 4.9 s |
+| A seek beside an open connection, 1 Mbit/s | 17 s | 1.4 s |
