@@ -18,8 +18,11 @@ import org.slf4j.LoggerFactory;
  * It also has all of them vote on the {@link TrackerClock}.
  */
 public final class TrackerDiscovery implements AutoCloseable {
+  /** Whether a list of members is from a copy that the control leader has just confirmed. */
+  public static final String CONFIRMED_HEADER = "Sowatch-Confirmed";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(TrackerDiscovery.class);
-  private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   /** Reads the URLs that the configuration has now. */
   @FunctionalInterface
@@ -34,6 +37,7 @@ public final class TrackerDiscovery implements AutoCloseable {
   private volatile BooleanSupplier hasQuorum = () -> true;
   private List<URI> configuredUrls;
   private List<URI> memberUrls = List.of();
+  private boolean areMembersConfirmed;
 
   public TrackerDiscovery(AdminClient client, Duration interval) {
     this.client = client;
@@ -65,7 +69,7 @@ public final class TrackerDiscovery implements AutoCloseable {
     try {
       while (true) {
         try {
-          adoptMembers(List.of(client.getJson("/v1/trackers", URI[].class)));
+          pollMembers();
           isReachable = true;
         } catch (IOException e) {
           isReachable = false;
@@ -87,7 +91,10 @@ public final class TrackerDiscovery implements AutoCloseable {
   /** The client records the date of any response. */
   private void sampleClock(URI url) {
     try {
-      client.sendRequest(url, "/health", request -> request.timeout(SAMPLE_TIMEOUT)).body().close();
+      client
+          .sendRequest(url, "/health", request -> request.timeout(REQUEST_TIMEOUT))
+          .body()
+          .close();
     } catch (IOException | RuntimeException e) {
       LOGGER.debug("Cannot read the clock of {}: {}", url, e.getMessage());
     }
@@ -109,17 +116,27 @@ public final class TrackerDiscovery implements AutoCloseable {
     }
   }
 
-  private void adoptMembers(List<URI> urls) {
-    if (urls.equals(memberUrls)) {
+  private void pollMembers() throws IOException {
+    var response = client.sendRequest("/v1/trackers", request -> request.timeout(REQUEST_TIMEOUT));
+    adoptMembers(
+        List.of(AdminClient.readJson(response, URI[].class)),
+        response.headers().allValues(CONFIRMED_HEADER).contains("true"));
+  }
+
+  /** An unconfirmed list may predate every current member, so it only adds URLs. */
+  private void adoptMembers(List<URI> urls, boolean isConfirmed) {
+    if (urls.equals(memberUrls) && (areMembersConfirmed || !isConfirmed)) {
       return;
     }
     memberUrls = urls;
+    areMembersConfirmed = isConfirmed;
     // A plain URL is on the tracker's loopback, which is not ours if we reach it by TLS.
     boolean isLocal = configuredUrls.stream().anyMatch(url -> url.getScheme().equals("http"));
     List<URI> usableUrls = new ArrayList<>(urls);
     usableUrls.removeIf(url -> !isLocal && !"https".equals(url.getScheme()));
     Collections.shuffle(usableUrls);
-    client.setUrls(Stream.concat(configuredUrls.stream(), usableUrls.stream()).distinct().toList());
+    List<URI> keptUrls = isConfirmed ? configuredUrls : client.getUrls();
+    client.setUrls(Stream.concat(keptUrls.stream(), usableUrls.stream()).distinct().toList());
     if (Collections.disjoint(configuredUrls, urls)) {
       LOGGER.warn(
           "trackers.urls names none of the members {}; before a restart, check that it reaches one",

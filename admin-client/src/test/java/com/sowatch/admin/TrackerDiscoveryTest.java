@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class TrackerDiscoveryTest {
   private volatile List<URI> memberUrls = List.of();
+  private volatile boolean isConfirmed;
 
   @Test
   void clientOutlivesItsConfiguredTracker() throws IOException {
@@ -75,11 +76,39 @@ class TrackerDiscoveryTest {
     }
   }
 
+  @Test
+  void onlyAConfirmedListRemovesLearnedUrls() throws IOException {
+    try (HttpService configured = startTracker();
+        HttpService member = startTracker();
+        HttpService removed = startTracker();
+        var client =
+            new AdminClient(new AdminSettings(List.of(getUrl(configured)), null), () -> "");
+        var _ = new TrackerDiscovery(client, Duration.ofMillis(20))) {
+      memberUrls = List.of(getUrl(member));
+      await().until(() -> client.getUrls().contains(getUrl(member)));
+
+      memberUrls = List.of(getUrl(removed));
+      await().until(() -> client.getUrls().contains(getUrl(removed)));
+      assertThat(client.getUrls()).contains(getUrl(member));
+
+      isConfirmed = true;
+      await().until(() -> !client.getUrls().contains(getUrl(member)));
+    }
+  }
+
   private HttpService startTracker() throws IOException {
     var service =
         new HttpService(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, _ -> null);
-    service.addRoute("GET", "/v1/trackers", Access.PUBLIC, call -> call.sendJson(memberUrls));
+    service.addRoute(
+        "GET",
+        "/v1/trackers",
+        Access.PUBLIC,
+        call -> {
+          List<URI> urls = memberUrls;
+          call.setResponseHeader(TrackerDiscovery.CONFIRMED_HEADER, Boolean.toString(isConfirmed));
+          call.sendJson(urls);
+        });
     service.start();
     return service;
   }

@@ -42,6 +42,12 @@ public interface Replica {
   long getLeaderSilenceMs();
 
   /**
+   * On a leader, returns how long ago a majority of the voters still followed it. No other leader
+   * had committed an entry by then. Takes no lock.
+   */
+  long getQuorumAgeMs();
+
+  /**
    * Names the member that should win the election if the leader fails, or {@link #NO_LEADER} for
    * none. Call it on every replica. Another member wins if the successor is down or behind.
    */

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 
 /** Hosts one node's replicas of many Raft groups. Methods may be called from any thread. */
 public final class ReplicationHost implements AutoCloseable {
@@ -74,6 +75,14 @@ public final class ReplicationHost implements AutoCloseable {
   /** From now on, refuses all traffic with nodes that have set another non-empty id. */
   public void setFoundingId(String foundingId) {
     context.transport().getFoundingGuard().setFoundingId(foundingId);
+  }
+
+  /**
+   * While {@code ownership} is false, a restarted replica surveys no other node. A survey
+   * supersedes the replicas of any other process with this node id.
+   */
+  public void setNodeIdOwnership(BooleanSupplier ownership) {
+    context.transport().setNodeIdOwnership(ownership);
   }
 
   /** Returns the nodes with another founding id that have recently met this one. */

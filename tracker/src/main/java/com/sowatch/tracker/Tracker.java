@@ -104,7 +104,9 @@ public final class Tracker implements AutoCloseable {
     Layout stored = ControlBackup.readLayout(settings.copyFile());
     if (stored != null
         && config.shardCount() != null
-        && !stored.acceptsShardCount(config.shardCount())) {
+        && !stored.acceptsShardCount(config.shardCount())
+        // Other trackers may have added shards since the layout was stored.
+        && !(stored.canGrow() && config.shardCount() > stored.getShards().size())) {
       throw new IOException(
           "shard_count is %d, but the cluster in %s has %d shards; omit the key, or use `sowatch shard grow`"
               .formatted(config.shardCount(), config.dataDirectory(), stored.getShards().size()));

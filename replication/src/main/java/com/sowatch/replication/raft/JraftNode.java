@@ -11,10 +11,12 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.util.ThreadId;
+import com.alipay.sofa.jraft.util.Utils;
 import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
 import com.sowatch.replication.internal.JraftInternals;
 import com.sowatch.replication.storage.ReplicaStorage;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -133,6 +135,21 @@ final class JraftNode {
   /** Never blocks. During a change, these are the new voters. */
   Set<Integer> readVoterIds() {
     return Peers.toNodeIds(JraftInternals.readVoters(node));
+  }
+
+  /** See {@link com.sowatch.replication.Replica#getQuorumAgeMs}. */
+  long getQuorumAgeMs() {
+    long nowMs = Utils.monotonicMs();
+    List<Long> timesMs =
+        readVoterIds().stream()
+            .map(Peers::toPeer)
+            .map(peer ->
+                peer.equals(node.getServerId())
+                    ? nowMs
+                    : JraftInternals.getLastAcknowledgedSendTimeMs(node, peer))
+            .sorted()
+            .toList();
+    return timesMs.isEmpty() ? nowMs : Math.max(0, nowMs - timesMs.get((timesMs.size() - 1) / 2));
   }
 
   /** Becomes a follower in {@code term}, unless the current term is higher. */

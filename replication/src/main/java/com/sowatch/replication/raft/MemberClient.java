@@ -107,6 +107,10 @@ final class MemberClient {
     return incarnations;
   }
 
+  boolean ownsNodeId() {
+    return transport.ownsNodeId();
+  }
+
   /** Throws {@link ReplicationException} if the sender of {@code message} is superseded. */
   void checkSender(int nodeId, Message message) {
     IncarnationGuard.findIncarnation(message).ifPresent(each -> checkIncarnation(nodeId, each));

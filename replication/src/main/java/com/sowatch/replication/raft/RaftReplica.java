@@ -176,6 +176,11 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public long getQuorumAgeMs() {
+    return node.getQuorumAgeMs();
+  }
+
+  @Override
   public void setSuccessor(int nodeId) {
     preVotes.setSuccessor(nodeId);
     if (preVotes.isSuccessor()) {

@@ -5,6 +5,7 @@ import com.sowatch.replication.raft.RecoveryRule.Bounds;
 import com.sowatch.replication.raft.RecoveryRule.Waiting;
 import com.sowatch.replication.transport.FoundingGuard;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -67,10 +68,12 @@ final class Recovery {
 
   private void surveyMembers() {
     Set<Integer> hostIds = confirmedHostIds;
-    Set<Integer> nodeIds = gate.drainContacts();
-    nodeIds.addAll(hostIds == null ? Set.of() : hostIds);
-    nodeIds.addAll(knownMemberIds);
-    nodeIds.add(selfId);
+    Set<Integer> nodeIds = new HashSet<>(Set.of(selfId));
+    if (members.ownsNodeId()) {
+      nodeIds.addAll(gate.drainContacts());
+      nodeIds.addAll(hostIds == null ? Set.of() : hostIds);
+      nodeIds.addAll(knownMemberIds);
+    }
     MemberClient.Survey survey = members.surveyNodes(nodeIds);
     if (!survey.states().containsKey(selfId)) {
       return;

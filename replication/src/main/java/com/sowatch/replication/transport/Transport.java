@@ -34,6 +34,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /** Named requests between the nodes of a cluster. No request waits for the network. */
@@ -61,6 +62,7 @@ public final class Transport implements AutoCloseable {
   private record LinkKey(int nodeId, Lane lane) {}
 
   private final AtomicLong nextIncarnation = new AtomicLong(new SecureRandom().nextLong());
+  private volatile BooleanSupplier nodeIdOwnership = () -> true;
   private final HostSettings settings;
   private final FoundingGuard guard = new FoundingGuard();
   private final Map<String, Messenger.Handler> handlers = new ConcurrentHashMap<>();
@@ -127,6 +129,15 @@ public final class Transport implements AutoCloseable {
   /** Identifies one start of a replica. The numbers are consecutive, from a random start. */
   public long createIncarnation() {
     return nextIncarnation.getAndIncrement();
+  }
+
+  public void setNodeIdOwnership(BooleanSupplier newOwnership) {
+    nodeIdOwnership = newOwnership;
+  }
+
+  /** See {@link com.sowatch.replication.ReplicationHost#setNodeIdOwnership}. */
+  public boolean ownsNodeId() {
+    return nodeIdOwnership.getAsBoolean();
   }
 
   /** Registers a handler that runs on an event loop, so it must not block. */

@@ -5,9 +5,11 @@ import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 import com.sowatch.admin.CatalogueStatus;
 import com.sowatch.admin.ClusterStatus;
 import com.sowatch.admin.FleetStatus;
+import com.sowatch.admin.TrackerDiscovery;
 import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpService;
 import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.tracker.control.Catalogue;
@@ -22,6 +24,7 @@ import com.sowatch.tracker.control.Placement;
 import com.sowatch.tracker.control.RecoveryGuard;
 import com.sowatch.tracker.control.TrackerNode;
 import com.sowatch.tracker.control.WriteGuard;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -94,15 +97,7 @@ public final class ClusterRoutes {
     var operations = new Operations(control);
     addJsonRoute(http, "GET", "/v1/status", Access.OPERATOR, _ -> collectStatus());
     addJsonRoute(http, "GET", "/v1/servers", Access.OPERATOR, _ -> fleet.collectStatus());
-    addJsonRoute(
-        http,
-        "GET",
-        "/v1/trackers",
-        Access.SERVICE,
-        _ ->
-            control.getLayout().getValue().getMembers().stream()
-                .map(TrackerNode::adminUrl)
-                .toList());
+    addJsonRoute(http, "GET", "/v1/trackers", Access.SERVICE, this::listMemberUrls);
     addJsonRoute(
         http,
         "PUT",
@@ -136,6 +131,14 @@ public final class ClusterRoutes {
         RecoveryGuard.BASE_PATH,
         Access.OPERATOR,
         _ -> RecoveryGuard.readBase(control));
+  }
+
+  private List<URI> listMemberUrls(HttpCall call) {
+    // First, so that the layout is at least as new as the confirmation.
+    call.setResponseHeader(
+        TrackerDiscovery.CONFIRMED_HEADER,
+        Boolean.toString(control.getStore().isFollowingLeader()));
+    return control.getLayout().getValue().getMembers().stream().map(TrackerNode::adminUrl).toList();
   }
 
   private ClusterStatus collectStatus() throws InterruptedException {

@@ -76,7 +76,7 @@ public final class NodeWarnings {
     Layout layout = control.getLayout().getValue();
     if (configuredShardCount != null && !layout.acceptsShardCount(configuredShardCount)) {
       warnings.add(
-          "shard_count is %d, but the cluster has %d shards; correct it, or the next start is refused"
+          "shard_count is %d, but the cluster has %d shards; correct it"
               .formatted(configuredShardCount, layout.getShards().size()));
     }
     return warnings;

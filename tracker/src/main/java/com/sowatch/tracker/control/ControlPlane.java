@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -98,7 +99,8 @@ public final class ControlPlane implements AutoCloseable {
             settings.self(), host, dataPlane, store, layout, rpc, diskProbe, linkProbe);
     var termOpener = new TermOpener(settings, store.getServer(), layout, reporter, rpc);
     controller = new Controller(settings, store, layout, reporter, rpc);
-    duplicates = new DuplicateIdDetector(settings.self(), rpc);
+    duplicates = new DuplicateIdDetector(settings.self(), layout, store::isFollowingLeader, rpc);
+    host.setNodeIdOwnership(() -> !layout.hasValue() || duplicates.ownsNodeId());
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);
     founder = new ClusterFounder(store, new Seeds(settings, store, rpc, this::findData));
     startCheck = new StartCheck(store, rpc);
@@ -111,6 +113,7 @@ public final class ControlPlane implements AutoCloseable {
             new RepeatingTask("term-opener", STEP_INTERVAL, termOpener::runStep),
             new RepeatingTask("controller", STEP_INTERVAL, controller::runStep),
             new RepeatingTask("registration", Duration.ofMillis(500), this::registerNode),
+            new RepeatingTask("node-id-check", DuplicateIdDetector.INTERVAL, this::checkNodeId),
             new RepeatingTask("announcer", NodeAnnouncer.INTERVAL, this::announceNode),
             new RepeatingTask("relocations", NodeAnnouncer.INTERVAL, announcer::fetchRelocations),
             new RepeatingTask("lone-founders", Duration.ofMillis(500), this::confirmLoneFounders),
@@ -191,6 +194,23 @@ public final class ControlPlane implements AutoCloseable {
   public ClusterView collectView() throws InterruptedException {
     Layout current = layout.getValue();
     return new ClusterView(current, reporter.collectReports(current.getMemberIds(), List.of()));
+  }
+
+  /**
+   * Adopts the most recent copy on any running tracker that this one knows of, and polls the
+   * members of that layout. It does not need the control group.
+   */
+  ClusterView collectLatestView() throws InterruptedException {
+    var _ = announcer.awaitMember();
+    while (true) {
+      Layout polled = layout.getValue();
+      SortedMap<Integer, NodeReport> reports = reporter.collectReports(listContactIds(), List.of());
+      store.fetchChanges(ControlRecovery.findMostRecent(reports).node().id(), false);
+      if (layout.getValue().equals(polled)) {
+        reports.keySet().retainAll(polled.getMemberIds());
+        return new ClusterView(polled, reports);
+      }
+    }
   }
 
   /** Returns why this node's disk counts as failed, or an empty string. */
@@ -352,7 +372,7 @@ public final class ControlPlane implements AutoCloseable {
     applyRouting(current);
     if (current.number() != appliedRevision
         && startCheck.tryComplete(current.value().getMemberIds())
-        && duplicates.ownsNodeId(current.value())) {
+        && duplicates.mayStartReplicas(current.value())) {
       dataPlane.setNodeEndpoints(
           current.value().getMembers().stream()
               .collect(Collectors.toMap(TrackerNode::id, TrackerNode::datagramAddresses)));
@@ -423,9 +443,19 @@ public final class ControlPlane implements AutoCloseable {
     }
   }
 
+  private void checkNodeId() throws IOException, InterruptedException {
+    duplicates.checkNodeId();
+    if (!duplicates.findProblem().isEmpty()) {
+      throw new IOException(duplicates.findProblem());
+    }
+  }
+
   private void announceNode() {
-    if (layout.hasValue() && duplicates.ownsNodeId(layout.getValue())) {
-      var _ = announcer.announceNode();
+    if (layout.hasValue() && duplicates.findProblem().isEmpty()) {
+      // One caller suffices to tell a removed tracker, and without a leader it may be this node.
+      var _ =
+          announcer.announceNode(
+              duplicates.ownsNodeId(), store.isLeader() || !store.isFollowingLeader());
     }
   }
 
@@ -443,13 +473,9 @@ public final class ControlPlane implements AutoCloseable {
       reporter.nodeIdProblem = problem;
       throw new IOException(problem);
     }
-    duplicates.checkNodeId(current);
     reporter.nodeIdProblem = duplicates.findProblem();
-    if (!duplicates.ownsNodeId(current)) {
-      throw new IOException(duplicates.findProblem());
-    }
-    if (!addSelf(current).equals(current)) {
-      layout.updateValue(this::addSelf);
+    if (!addSelf(current).equals(current) && duplicates.ownsNodeId()) {
+      layout.updateValue(latest -> duplicates.ownsNodeId() ? addSelf(latest) : latest);
     }
   }
 

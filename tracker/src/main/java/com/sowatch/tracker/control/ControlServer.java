@@ -43,8 +43,22 @@ final class ControlServer {
   /** With {@code waitsForChange}, a leader that has nothing new holds the request for a while. */
   record FetchRequest(long afterRevision, boolean waitsForChange) {}
 
-  /** {@code history} is that of the page's table; null from dc6fd203. */
-  record FetchResponse(boolean isLeader, ControlTable.Page page, @Nullable TermHistory history) {
+  /**
+   * One page of a node's table.
+   *
+   * @param history that of the page's table; null from dc6fd203
+   * @param quorumAgeMs a leader's {@link Replica#getQuorumAgeMs} at the request's arrival; null
+   *     from earlier releases
+   */
+  record FetchResponse(
+      boolean isLeader,
+      ControlTable.Page page,
+      @Nullable TermHistory history,
+      @Nullable Long quorumAgeMs) {
+    FetchResponse withQuorumAge(long ageMs) {
+      return new FetchResponse(isLeader, page, history, ageMs);
+    }
+
     /** Returns whether the table is known to lack a write that {@code other} has. */
     boolean excludes(TermHistory other) {
       return history != null
@@ -56,7 +70,8 @@ final class ControlServer {
         return new FetchResponse(
             isLeader,
             table.readPage(afterRevision, PAGE_CHAR_COUNT),
-            TermHistory.fromTable(table, afterRevision));
+            TermHistory.fromTable(table, afterRevision),
+            null);
       }
     }
   }
@@ -183,11 +198,12 @@ final class ControlServer {
       return FetchResponse.fromTable(false, copy, request.afterRevision);
     }
     ControlTable table = current.machine.getTable();
+    long quorumAgeMs = current.replica.getQuorumAgeMs();
     if (request.waitsForChange && table.getRevision() <= request.afterRevision) {
       NodeRpc.awaitResult(
           change.copy().completeOnTimeout(false, LONG_POLL_MS, TimeUnit.MILLISECONDS));
     }
-    return FetchResponse.fromTable(true, table, request.afterRevision);
+    return FetchResponse.fromTable(true, table, request.afterRevision).withQuorumAge(quorumAgeMs);
   }
 
   private boolean handleCommit(CommitRequest request) throws InterruptedException {

@@ -11,10 +11,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -47,10 +49,11 @@ public final class ControlStore implements AutoCloseable {
   private final ReentrantLock writeLock = new ReentrantLock(true);
   private final ReentrantLock fileLock = new ReentrantLock();
   private final AtomicInteger contactIndex = new AtomicInteger();
+  private final AtomicReference<@Nullable Long> confirmationNs = new AtomicReference<>();
   private final ReadBarrier barrier = new ReadBarrier();
   private final List<RepeatingTask> tasks;
   private volatile boolean hasSaveFailed;
-  private volatile @Nullable Long confirmationNs;
+
   private volatile int lastLeaderId = Replica.NO_LEADER;
 
   /** The reads and writes of one attempt at a transaction. */
@@ -222,9 +225,9 @@ public final class ControlStore implements AutoCloseable {
     return copy.getRevision();
   }
 
-  /** Returns how long ago the copy was known to equal a leader's table. */
+  /** Returns how long ago the copy was known to have every committed write. */
   public long getConfirmationAgeMs() {
-    Long timeNs = confirmationNs;
+    Long timeNs = confirmationNs.get();
     return timeNs == null
         ? Long.MAX_VALUE
         : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timeNs);
@@ -334,8 +337,9 @@ public final class ControlStore implements AutoCloseable {
   private void followLeader() throws InterruptedException {
     try {
       long startNs = System.nanoTime();
-      if (fetchChanges(chooseContact(), true)) {
-        confirmationNs = startNs;
+      Duration quorumAge = fetchWithQuorumAge(chooseContact(), true);
+      if (quorumAge != null) {
+        recordConfirmation(startNs - quorumAge.toNanos());
       }
     } catch (ReplicationException _) {
       lastLeaderId = Replica.NO_LEADER;
@@ -361,13 +365,18 @@ public final class ControlStore implements AutoCloseable {
         int nodeId = chooseContact();
         ControlServer.sendCommit(rpc, nodeId, new Transaction(Map.of(), Map.of()));
         if (fetchChanges(nodeId, false)) {
-          confirmationNs = startNs;
+          recordConfirmation(startNs);
           barrier.confirmAttempt();
         }
       }
     } catch (ReplicationException _) {
       lastLeaderId = Replica.NO_LEADER;
     }
+  }
+
+  private void recordConfirmation(long timeNs) {
+    confirmationNs.updateAndGet(
+        lastNs -> lastNs == null || timeNs - lastNs > 0 ? Long.valueOf(timeNs) : lastNs);
   }
 
   private int chooseContact() {
@@ -382,6 +391,14 @@ public final class ControlStore implements AutoCloseable {
 
   /** Adopts what {@code nodeId} has beyond the local copy, and returns whether that node leads. */
   boolean fetchChanges(int nodeId, boolean waitsForChange) throws InterruptedException {
+    return fetchWithQuorumAge(nodeId, waitsForChange) != null;
+  }
+
+  /**
+   * Returns null unless {@code nodeId} leads, which it may believe long after losing its quorum.
+   */
+  private @Nullable Duration fetchWithQuorumAge(int nodeId, boolean waitsForChange)
+      throws InterruptedException {
     TermHistory own = TermHistory.fromTable(copy);
     long startRevision = own.revision();
     ControlServer.FetchResponse response = fetchPage(nodeId, startRevision, waitsForChange);
@@ -394,11 +411,15 @@ public final class ControlStore implements AutoCloseable {
       divergedCopies.resolveDivergence(nodeId);
       response = fetchPage(nodeId, startRevision, false);
     } else if (other != null && other.divergesFrom(own)) {
-      return false;
+      return null;
     }
+    Duration quorumAge =
+        response.isLeader()
+            ? Duration.ofMillis(Objects.requireNonNullElse(response.quorumAgeMs(), 0L))
+            : null;
     ControlTable.Page page = response.page();
     if (page.tableRevision() <= startRevision) {
-      return response.isLeader();
+      return quorumAge;
     }
     long epoch = ControlTable.getEpoch(page.tableRevision());
     boolean isWhole = epoch != ControlTable.getEpoch(startRevision);
@@ -419,7 +440,7 @@ public final class ControlStore implements AutoCloseable {
     synchronized (copy) {
       // An empty tracker may have fetched from two foundings at once.
       if (startRevision == 0 && copy.getRevision() > 0) {
-        return false;
+        return null;
       }
       if (tableRevision > copy.getRevision()) {
         copy.applyPage(new ControlTable.Page(entries, tableRevision, tableRevision), isWhole);
@@ -427,7 +448,7 @@ public final class ControlStore implements AutoCloseable {
       }
     }
     listeners.forEach(Runnable::run);
-    return response.isLeader();
+    return quorumAge;
   }
 
   private ControlServer.FetchResponse fetchPage(

@@ -101,7 +101,7 @@ public record Layout(
   }
 
   /** Returns false for a cluster that was founded with one tracker, whose groups never move. */
-  boolean canGrow() {
+  public boolean canGrow() {
     return getGroup(CONTROL_GROUP_ID).founderIds().size() > 1;
   }
 

@@ -10,11 +10,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the other members this node's address. A member with an empty disk knows only its seeds,
- * which may all have left the cluster, and fetches the layout from an announcer.
+ * which may all have left the cluster, and fetches the layout from an announcer. So does a tracker
+ * that was removed while it was down.
  */
 final class NodeAnnouncer {
   /** Just below the time after which an idle connection would send keepalives instead. */
@@ -23,6 +25,11 @@ final class NodeAnnouncer {
   private static final NodeRpc.Method<TrackerNode, Boolean> ANNOUNCE =
       new NodeRpc.Method<>(
           "node.announce", TrackerNode.class, Boolean.class, Duration.ofSeconds(1));
+
+  /** An announcement that only a node without any address for the sender accepts. */
+  private static final NodeRpc.Method<TrackerNode, Boolean> INTRODUCE =
+      new NodeRpc.Method<>(
+          "node.introduce", TrackerNode.class, Boolean.class, Duration.ofSeconds(1));
 
   private static final NodeRpc.Method<Boolean, Relocation[]> LIST_RELOCATIONS =
       new NodeRpc.Method<>(
@@ -50,15 +57,9 @@ final class NodeAnnouncer {
     this.layout = layout;
     this.rpc = rpc;
     nextIndex = self.id(); // Nodes that start together then call different members.
+    rpc.registerHandler(ANNOUNCE, this::recordAnnouncement);
     rpc.registerHandler(
-        ANNOUNCE,
-        node -> {
-          relocations.put(
-              node.id(),
-              new Relocation(node.id(), node.replicationAddress(), findLayoutAddress(node.id())));
-          announcementExpiryNs = System.nanoTime() + ANNOUNCEMENT_RETENTION.toNanos();
-          return true;
-        });
+        INTRODUCE, node -> findLayoutAddress(node.id()) == null && recordAnnouncement(node));
     rpc.registerHandler(
         LIST_RELOCATIONS,
         _ -> relocations.values().stream().filter(this::isEffective).toArray(Relocation[]::new));
@@ -70,11 +71,20 @@ final class NodeAnnouncer {
     return System.nanoTime() - announcementExpiryNs < 0;
   }
 
-  /** If this node is a member, calls all others. The result completes when each call has ended. */
-  CompletableFuture<Void> announceNode() {
+  /**
+   * If this node is a member, calls all others. The result completes when each call has ended.
+   *
+   * @param ownsNodeId whether the address may replace the one that the others have
+   * @param includesRemoved whether to call the removed nodes too
+   */
+  CompletableFuture<Void> announceNode(boolean ownsNodeId, boolean includesRemoved) {
     return CompletableFuture.allOf(
-        listOtherIds().stream()
-            .map(nodeId -> rpc.sendRequest(nodeId, ANNOUNCE, self).exceptionally(_ -> false))
+        Stream.concat(
+                listOtherIds().stream(),
+                includesRemoved ? listRemovedIds().stream() : Stream.empty())
+            .map(nodeId ->
+                rpc.sendRequest(nodeId, ownsNodeId ? ANNOUNCE : INTRODUCE, self)
+                    .exceptionally(_ -> false))
             .toArray(CompletableFuture[]::new));
   }
 
@@ -106,6 +116,27 @@ final class NodeAnnouncer {
     return relocation != null && isEffective(relocation)
         ? relocation.address
         : findLayoutAddress(nodeId);
+  }
+
+  private boolean recordAnnouncement(TrackerNode node) {
+    relocations.put(
+        node.id(),
+        new Relocation(node.id(), node.replicationAddress(), findLayoutAddress(node.id())));
+    announcementExpiryNs = System.nanoTime() + ANNOUNCEMENT_RETENTION.toNanos();
+    return true;
+  }
+
+  /** Omits those whose address a member has now. Returns none unless this node is a member. */
+  private List<Integer> listRemovedIds() {
+    Layout current = layout.getValue();
+    List<Endpoint> memberAddresses =
+        current.getMembers().stream().map(TrackerNode::replicationAddress).toList();
+    return current.getMemberIds().contains(self.id())
+        ? current.nodes().values().stream()
+            .filter(node -> !memberAddresses.contains(node.replicationAddress()))
+            .map(TrackerNode::id)
+            .toList()
+        : List.of();
   }
 
   /** Returns none unless this node is a member. */

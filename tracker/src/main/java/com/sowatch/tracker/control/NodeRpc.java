@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import tools.jackson.core.JacksonException;
 
 /** Typed JSON requests between trackers. Handlers may block: each runs on a virtual thread. */
@@ -63,13 +64,20 @@ public final class NodeRpc implements AutoCloseable {
   /** Sends a request to all of {@code nodeIds} at once, and returns the responses that arrive. */
   public <Q, R> SortedMap<Integer, R> callNodes(
       Collection<Integer> nodeIds, Method<Q, R> method, Q request) throws InterruptedException {
-    byte[] encoded = Json.toBytes(request);
+    return callEachNode(nodeIds, method, _ -> request);
+  }
+
+  /** Like {@link #callNodes}, with a request for each node id. */
+  <Q, R> SortedMap<Integer, R> callEachNode(
+      Collection<Integer> nodeIds, Method<Q, R> method, IntFunction<Q> requests)
+      throws InterruptedException {
     Map<Integer, CompletableFuture<Optional<byte[]>>> pending = new HashMap<>();
     for (int nodeId : nodeIds) {
       pending.put(
           nodeId,
           messenger
-              .sendRequest(nodeId, method.name, encoded, method.timeout)
+              .sendRequest(
+                  nodeId, method.name, Json.toBytes(requests.apply(nodeId)), method.timeout)
               .handle((response, _) -> Optional.ofNullable(response)));
     }
     SortedMap<Integer, R> responses = new TreeMap<>();

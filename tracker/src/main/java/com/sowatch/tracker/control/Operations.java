@@ -13,6 +13,7 @@ import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.map.ControlMapCluster;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -116,7 +117,11 @@ public final class Operations {
    */
   public List<String> recoverQuorum(Set<Integer> lostIds, Runnable requestCheck)
       throws InterruptedException {
-    ClusterView view = collectLatestView();
+    ClusterView view = control.collectLatestView();
+    if (!view.layout().getMemberIds().contains(control.getNodeId())) {
+      throw new ReplicationException(
+          "tracker " + control.getNodeId() + " is not a member; use another");
+    }
     for (int nodeId : lostIds) {
       if (view.reports().containsKey(view.layout().getNode(nodeId).id())) {
         throw new IllegalArgumentException("node " + nodeId + " is running, so it is not lost");
@@ -171,7 +176,11 @@ public final class Operations {
               .applyChange(
                   draft, layout -> dropNodes(layout, view.layout(), lostIds, survivorsByGroupId));
         });
-    return List.copyOf(survivorsByGroupId.keySet());
+    List<String> groupIds = new ArrayList<>(survivorsByGroupId.keySet());
+    if (isControlWaiting) {
+      groupIds.add(Layout.CONTROL_GROUP_ID);
+    }
+    return groupIds;
   }
 
   /** A version is named in the control group, and stored on a majority of all members. */
@@ -179,15 +188,6 @@ public final class Operations {
     List<Integer> memberIds = layout.getMemberIds();
     return !Collections.disjoint(layout.getGroup(Layout.CONTROL_GROUP_ID).getHostIds(), lostIds)
         || 2 * memberIds.stream().filter(lostIds::contains).count() > memberIds.size();
-  }
-
-  /** This tracker's layout may be out of date, and there may be no leader to confirm it. */
-  ClusterView collectLatestView() throws InterruptedException {
-    ClusterView view = control.collectView();
-    control
-        .getStore()
-        .fetchChanges(ControlRecovery.findMostRecent(view.reports()).node().id(), false);
-    return control.getLayout().getValue().equals(view.layout()) ? view : control.collectView();
   }
 
   /** A leader notices the loss of its quorum only after seconds, and an election needs no help. */

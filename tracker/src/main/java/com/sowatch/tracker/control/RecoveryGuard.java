@@ -15,7 +15,7 @@ public final class RecoveryGuard {
 
   /** Returns the position of the latest copy on any running tracker. */
   public static long readBase(ControlPlane control) throws InterruptedException {
-    var _ = new Operations(control).collectLatestView();
+    var _ = control.collectLatestView();
     return TermHistory.fromTable(control.getStore().getCopy()).getPosition();
   }
 

@@ -33,20 +33,24 @@ class NodeAnnouncerTest extends ModelCluster {
     private final Endpoint address;
     private final NodeAnnouncer announcer;
     private final DuplicateIdDetector duplicates;
+    private boolean isPartitioned;
 
     Node(int nodeId, Endpoint address) {
       this.address = address;
+      TrackerNode known = layout.getNode(nodeId);
       var self =
-          new TrackerNode(
-              nodeId,
-              TrackerNode.State.ACTIVE,
-              null,
-              address,
-              List.of(address),
-              null,
-              URI.create("x"));
+          address.equals(known.replicationAddress())
+              ? known
+              : new TrackerNode(
+                  nodeId,
+                  TrackerNode.State.ACTIVE,
+                  null,
+                  address,
+                  List.of(address),
+                  null,
+                  URI.create("x"));
       announcer = new NodeAnnouncer(self, setting, new NodeRpc(this));
-      duplicates = new DuplicateIdDetector(self, new NodeRpc(this));
+      duplicates = new DuplicateIdDetector(self, setting, () -> false, new NodeRpc(this));
     }
 
     @Override
@@ -58,7 +62,7 @@ class NodeAnnouncerTest extends ModelCluster {
     public CompletableFuture<byte[]> sendRequest(
         int nodeId, String name, byte[] request, Duration timeout) {
       Node target = nodes.get(nodeId);
-      return target.address.equals(announcer.findAddress(nodeId))
+      return !isPartitioned && target.address.equals(announcer.findAddress(nodeId))
           ? target.handlers.get(name).handleRequest(0, request)
           : CompletableFuture.failedFuture(new ReplicationException("unreachable"));
     }
@@ -84,15 +88,45 @@ class NodeAnnouncerTest extends ModelCluster {
   @Test
   void secondProcessOwnsNodeIdOnlyOnceFirstIsGone() throws InterruptedException {
     var second = new Node(3, NEW_ADDRESS);
-    assertThat(second.duplicates.ownsNodeId(layout)).isFalse();
-    second.duplicates.checkNodeId(layout);
-    assertThat(second.duplicates.ownsNodeId(layout)).isFalse();
+    assertThat(second.duplicates.ownsNodeId()).isFalse();
+    second.duplicates.checkNodeId();
+    assertThat(second.duplicates.ownsNodeId()).isFalse();
     assertThat(second.duplicates.findProblem()).contains("already has node_id 3");
 
     nodes.put(3, second);
-    second.duplicates.checkNodeId(layout);
+    second.duplicates.checkNodeId();
 
-    assertThat(second.duplicates.ownsNodeId(layout)).isTrue();
+    assertThat(second.duplicates.ownsNodeId()).isTrue();
+  }
+
+  @Test
+  void storedLayoutDoesNotGiveAReplacedProcessItsNodeId() throws InterruptedException {
+    var replaced = new Node(3, layout.getNode(3).replicationAddress());
+    restartNode(3, NEW_ADDRESS);
+    runAnnouncements();
+
+    replaced.isPartitioned = true;
+    replaced.duplicates.checkNodeId();
+    assertThat(replaced.duplicates.ownsNodeId()).isFalse();
+    assertThat(replaced.duplicates.mayStartReplicas(layout)).isTrue();
+
+    replaced.isPartitioned = false;
+    replaced.announcer.announceNode(false, false).join();
+    replaced.duplicates.checkNodeId();
+
+    assertThat(replaced.duplicates.ownsNodeId()).isFalse();
+    assertAddressIsKnown(3);
+  }
+
+  @Test
+  void removedNodeIsToldOfAMember() throws InterruptedException {
+    setting.updateValue(
+        current -> current.withNode(current.getNode(0).withState(TrackerNode.State.REMOVED)));
+    restartNode(0, layout.getNode(0).replicationAddress());
+
+    nodes.get(3).announcer.announceNode(true, true).join();
+
+    assertThat(nodes.get(0).announcer.getAnnouncedIds()).containsExactly(3);
   }
 
   @Test
@@ -122,7 +156,7 @@ class NodeAnnouncerTest extends ModelCluster {
     List<Integer> founderIds = List.of(0, 1, 2);
     founderIds.forEach(id -> restartNode(id, layout.getNode(id).replicationAddress()));
 
-    nodes.get(3).announcer.announceNode().join();
+    nodes.get(3).announcer.announceNode(true, false).join();
 
     for (int nodeId : founderIds) {
       assertThat(nodes.get(nodeId).announcer.awaitMember()).isTrue();
@@ -137,7 +171,7 @@ class NodeAnnouncerTest extends ModelCluster {
   private void runAnnouncements() throws InterruptedException {
     for (int step = 0; step < 4 * nodes.size(); step++) {
       for (Node node : nodes.values()) {
-        node.announcer.announceNode().join();
+        node.announcer.announceNode(true, false).join();
         node.announcer.fetchRelocations();
       }
     }
