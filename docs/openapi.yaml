@@ -97,6 +97,7 @@ paths:
   /v1/trackers:
     get:
       summary: The admin URL of every member.
+      description: 'Unless the response has `Sowatch-Confirmed: true`, the list may be out of date, so keep the URLs that you know.'
       x-access: service
       responses:
         '200':
@@ -1360,6 +1361,16 @@ components:
         map_version: {type: integer}
         routing_version: {type: integer}
         signature: {type: string}
+        policy_writes:
+          description: The Unix times of the latest writes to the policy, and the values of two levers.
+          type: object
+          properties:
+            time_ms: {type: integer}
+            peers_time_ms: {type: integer}
+            are_peers_enabled: {type: boolean}
+            rollout_time_ms: {type: integer}
+            rollout_percent: {type: integer}
+        policy_signature: {type: string}
     Title:
       type: object
       properties:
@@ -1538,6 +1549,7 @@ components:
         slot_count: {type: integer}
         lease_count: {type: integer}
         is_unknown: {type: boolean, description: No shard has answered. The other fields are then empty.}
+        omitted_shard_count: {type: integer, description: 'The shards that did not answer, whose leases are not counted.'}
         unserved_title_count: {type: integer}
         unserved_title_names: {type: array, items: {type: string}}
         servers: {type: array, items: {$ref: '#/components/schemas/FleetServer'}}

@@ -2,6 +2,7 @@ package com.sowatch.admin;
 
 import com.sowatch.protocol.Endpoint;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The piece servers, as the shards' leaders see them.
@@ -11,6 +12,7 @@ import java.util.List;
  * @param unservedTitleNames the first of them
  * @param servers those that are not live first; possibly only the first of them
  * @param isUnknown whether no shard has answered, so that the other fields are empty
+ * @param omittedShardCount the shards that did not answer, whose leases {@code leaseCount} lacks
  */
 public record FleetStatus(
     int liveCount,
@@ -21,9 +23,15 @@ public record FleetStatus(
     int unservedTitleCount,
     List<String> unservedTitleNames,
     List<Server> servers,
-    boolean isUnknown) {
+    boolean isUnknown,
+    Integer omittedShardCount) {
   public static final FleetStatus UNKNOWN =
-      new FleetStatus(0, 0, 0, 0, 0, 0, List.of(), List.of(), true);
+      new FleetStatus(0, 0, 0, 0, 0, 0, List.of(), List.of(), true, 0);
+
+  /** Earlier releases send no {@code omittedShardCount}. */
+  public FleetStatus {
+    omittedShardCount = Objects.requireNonNullElse(omittedShardCount, 0);
+  }
 
   /** Drained takes precedence, since the operator has taken such a server out. */
   public enum State {
@@ -57,6 +65,7 @@ public record FleetStatus(
         unservedTitleCount,
         unservedTitleNames,
         servers.stream().limit(maxCount).toList(),
-        isUnknown);
+        isUnknown,
+        omittedShardCount);
   }
 }

@@ -1,18 +1,36 @@
 package com.sowatch.admin;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The versions that a cluster has given to clients, with a tracker's MAC. Trackers that have lost
  * them must exceed them, whatever their clocks say.
+ *
+ * @param policySignature the MAC of {@code policyWrites}. Earlier releases omit both
  */
-public record ReachedVersions(long mapVersion, long routingVersion, String signature) {
+public record ReachedVersions(
+    long mapVersion,
+    long routingVersion,
+    String signature,
+    @Nullable PolicyWrites policyWrites,
+    @Nullable String policySignature) {
   public ReachedVersions {
     if (signature == null) {
       throw new IllegalArgumentException("signature is required");
     }
   }
 
-  /** Returns whether either version is above that of {@code other}. */
+  public ReachedVersions(long mapVersion, long routingVersion, String signature) {
+    this(mapVersion, routingVersion, signature, null, null);
+  }
+
+  /** Returns whether either version, or a write to the policy, is later than in {@code other}. */
   public boolean exceeds(ReachedVersions other) {
-    return mapVersion > other.mapVersion || routingVersion > other.routingVersion;
+    return mapVersion > other.mapVersion
+        || routingVersion > other.routingVersion
+        || (policyWrites != null
+            && policyWrites.exceeds(
+                Objects.requireNonNullElse(other.policyWrites, PolicyWrites.NONE)));
   }
 }

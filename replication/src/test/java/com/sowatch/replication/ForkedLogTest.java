@@ -4,6 +4,7 @@ import static com.sowatch.replication.TestCluster.WAIT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.replication.TestCluster.Node;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -52,6 +53,18 @@ class ForkedLogTest extends ClusterFixture {
               .allMatch(id ->
                   cluster.getNode(id).state().getValues().equals(listValues(FIRST_LOST_VALUE, 40)));
         });
+  }
+
+  @Test
+  @ExpectedFailure("forked-log")
+  void valuesSinceARollbackOutlastTheElectionOfAReturningReplica() throws Exception {
+    forkHistory(40, 10, false, 0);
+    cluster.stopNodes(1, 2);
+    cluster.startNodes(3, 1, 2);
+
+    Node leader = cluster.waitForLeader();
+
+    assertThat(leader.state().getValues()).containsAll(listValues(FIRST_KEPT_VALUE, 10));
   }
 
   @Test

@@ -2,6 +2,7 @@ package com.sowatch.replication;
 
 import static com.sowatch.replication.TestCluster.WAIT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.replication.ReplicaStatus.Role;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -462,6 +464,82 @@ class RecoveryTest extends ClusterFixture {
     Files.delete(blockingDirectory);
 
     cluster.waitUntil("node 1 has stored the incarnations", () -> Files.exists(file));
+  }
+
+  @Test
+  void restartedReplicaTakesPartOnlyOnceOneMemberHasStoredThat() throws Exception {
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2, 3);
+    cluster.stopNodes(1, 2, 3);
+    for (int nodeId : List.of(1, 2)) {
+      Path temporaryPath = cluster.getGroupDirectory(nodeId).resolve("incarnations.tmp");
+      Files.deleteIfExists(temporaryPath);
+      Files.createDirectory(temporaryPath);
+    }
+
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(1);
+    cluster.waitUntil(
+        "node 3 waits", () -> cluster.getStatus(3).detail().contains("to store its restart"));
+
+    Files.delete(cluster.getGroupDirectory(1).resolve("incarnations.tmp"));
+    cluster.waitForConvergence(1, 2, 3);
+  }
+
+  @Test
+  void quorumAgeOfALeaderRisesOnceItIsCutOff() throws Exception {
+    cluster.startNodes(1, 2, 3);
+    cluster.moveLeadership(1);
+    cluster.commitEntries(1);
+    Replica leader = cluster.getNode(1).replica();
+    assertThat(leader.getQuorumAgeMs()).isLessThan(WAIT_TIMEOUT.toMillis());
+
+    cluster.blockTraffic(1, 2);
+    cluster.blockTraffic(1, 3);
+    long cutNs = System.nanoTime();
+    Thread.sleep(100);
+
+    long elapsedMs = Duration.ofNanos(System.nanoTime() - cutNs).toMillis();
+    assertThat(leader.getQuorumAgeMs()).isGreaterThanOrEqualTo(elapsedMs - 1);
+  }
+
+  @Test
+  @ExpectedFailure("forced-recovery-loss")
+  void forcedRecoveryKeepsEntriesThatOnlyLostMembersHad() throws Exception {
+    commitWithoutNode3();
+    int committedCount = cluster.waitForLeader().state().getValues().size();
+    cluster.stopNodes(1, 2);
+
+    cluster.getNode(3).replica().forceRecovery(Set.of(3)).join();
+
+    assertThat(cluster.waitForLeader().state().getValues()).hasSize(committedCount);
+  }
+
+  @Test
+  @ExpectedFailure("emptied-shard")
+  void groupWhoseReplicasWereAllDiscardedStartsAgain() throws Exception {
+    commitAndBackUpNode2();
+    for (int nodeId : TestCluster.FOUNDER_IDS) {
+      cluster.getNode(nodeId).host().removeGroup(TestCluster.GROUP_ID);
+    }
+    cluster.stopNodes(1, 2, 3);
+
+    cluster.startNodes(1, 2, 3);
+
+    assertEntryCommits();
+  }
+
+  @Test
+  @ExpectedFailure("damaged-identity")
+  void nodeStartsWithBothIdentityFilesDamaged() throws Exception {
+    cluster.startNodes(1);
+    cluster.stopNodes(1);
+    for (String name : List.of("identity", "identity.copy")) {
+      Files.write(cluster.getDataDirectory(1).resolve(name), new byte[8]);
+    }
+
+    assertThatCode(() -> cluster.startNodes(1)).doesNotThrowAnyException();
   }
 
   @Test

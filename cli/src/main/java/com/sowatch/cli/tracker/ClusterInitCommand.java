@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,13 +66,16 @@ public final class ClusterInitCommand implements Callable<Integer> {
   }
 
   private void foundCluster(@Nullable Path archive) throws IOException, InterruptedException {
-    List<String> incompleteNames =
-        archive == null ? List.of() : checkArchive(archive).incompleteTitleNames();
+    BackupArchive.Summary summary = archive == null ? null : checkArchive(archive);
+    List<String> incompleteNames = summary == null ? List.of() : summary.incompleteTitleNames();
     try (AdminClient client = admin.createClient()) {
       Founding founding =
           new FoundingClient(client).foundCluster(archive, Duration.ofSeconds(timeoutSeconds));
       output.printResult(
-          founding, archive == null ? "founded an empty cluster" : describeRestoration(founding));
+          founding,
+          summary == null
+              ? "founded an empty cluster"
+              : describeRestoration(founding) + describeLoss(summary));
     }
     if (!incompleteNames.isEmpty()) {
       output.printWarning(
@@ -90,6 +94,14 @@ public final class ClusterInitCommand implements Callable<Integer> {
     } catch (IOException e) {
       throw new IOException(BackupRoutes.UNUSABLE_BACKUP_PREFIX + e.getMessage(), e);
     }
+  }
+
+  private static String describeLoss(BackupArchive.Summary summary) {
+    return ("\n"
+            + "changes to the policy and the maps since %s are lost; repeat them\n"
+            + "stop any tracker of the earlier cluster that still runs, since its writes are"
+            + " lost too: %s")
+        .formatted(Objects.toString(summary.time(), "the backup"), summary.trackerUrls());
   }
 
   private static String describeRestoration(Founding founding) {

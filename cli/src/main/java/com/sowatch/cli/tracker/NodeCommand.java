@@ -68,7 +68,8 @@ public final class NodeCommand {
       name = "recover",
       description = {
         "Restart groups that lost their quorum, from the surviving replicas.",
-        "Reports that only the lost trackers held are lost. Never start those trackers again."
+        "Reports, admin writes and map pushes that only the lost trackers held are lost.",
+        "Never start those trackers again."
       })
   void recoverQuorum(
       @Parameters(arity = "0..*", paramLabel = "LOST_NODE_ID", description = "The lost trackers.")
@@ -89,7 +90,8 @@ public final class NodeCommand {
           groupIds,
           groupIds.isEmpty()
               ? "every group has a quorum; none was forced"
-              : "recovered groups %s; start a new tracker for each lost one".formatted(groupIds));
+              : "recovered groups %s; start a new tracker for each lost one, and repeat the writes that only those had"
+                  .formatted(groupIds));
     }
   }
 

@@ -111,13 +111,17 @@ public final class StatusCommand implements Callable<Integer> {
     }
     int omittedCount =
         fleet.liveCount() + fleet.downCount() + fleet.drainedCount() - fleet.servers().size();
-    return "servers: %d live, %d down, %d drained; %d of %d slots are leased\n"
+    return "servers: %d live, %d down, %d drained; %d of %d slots are leased%s\n"
             .formatted(
                 fleet.liveCount(),
                 fleet.downCount(),
                 fleet.drainedCount(),
                 fleet.leaseCount(),
-                fleet.slotCount())
+                fleet.slotCount(),
+                fleet.omittedShardCount() == 0
+                    ? ""
+                    : ", without the leases of %d shards that did not answer"
+                        .formatted(fleet.omittedShardCount()))
         + formatServers(fleet.servers())
         + (omittedCount > 0 ? "and " + omittedCount + " more; see --all-servers\n" : "");
   }

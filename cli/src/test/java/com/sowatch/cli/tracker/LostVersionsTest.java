@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.FoundingClient;
+import com.sowatch.core.PeerPolicy;
+import com.sowatch.core.ShardPolicy;
 import com.sowatch.launcher.Directories;
 import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +66,92 @@ class LostVersionsTest {
                 .isGreaterThan(lostRoutingVersion);
             assertThat(maps.getActiveVersion().version()).isGreaterThan(lostMapVersion);
           });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostRestrictionOfPeersReturnsUnlessTheOperatorHasDecidedSince(
+      boolean isDecided, @TempDir Path directory) throws Exception {
+    try (var single = new SingleTracker(directory, false)) {
+      Path backup = directory.resolve("backup.zip");
+      single.runner.runCommand("backup", backup);
+      single.runner.runCommand("policy", "peers", "off");
+      single.runner.runCommand("policy", "rollout", 10);
+      pollCatalogue(single);
+      single.emptyDisk();
+      assertThat(single.runner.runCommand("cluster", "init", "--from", backup))
+          .containsPattern("since \\d{4}-\\S+Z are lost");
+      single.waitUntilReady();
+      single.runner.runCommand("policy", "server-price", 3);
+      if (isDecided) {
+        single.runner.runCommand("policy", "peers", "on");
+      }
+
+      pollCatalogue(single);
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() ->
+              assertThat(single.client.getJson("/v1/policy", ShardPolicy.class).peers())
+                  .isEqualTo(new PeerPolicy(isDecided, 10)));
+      assertThat(single.client.getStatus().warnings())
+          .anyMatch(text -> text.contains("lost writes to the policy"));
+      single.runner.runCommand("policy", "rollout", 100);
+      pollCatalogue(single);
+      assertThat(single.client.getStatus().warnings())
+          .noneMatch(text -> text.contains("lost writes to the policy"));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("lost-policy")
+  void writesAfterTheBackupOutlastARestore(@TempDir Path directory) throws Exception {
+    try (var single = new SingleTracker(directory, false)) {
+      Path backup = directory.resolve("backup.zip");
+      single.runner.runCommand("backup", backup);
+      single.runner.runCommand("policy", "server-price", 3);
+      pollCatalogue(single);
+
+      single.restoreBackup(backup);
+      single.waitUntilReady();
+      pollCatalogue(single);
+
+      assertThat(single.client.getJson("/v1/policy", ShardPolicy.class).serverPrice()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("leftover-writes")
+  void clusterWhoseBackupWasRestoredElsewhereRefusesWrites(
+      @TempDir Path directory, @TempDir Path newDirectory) throws Exception {
+    try (var leftover = new SingleTracker(directory, false);
+        var restored = new SingleTracker(newDirectory, false)) {
+      Path backup = directory.resolve("backup.zip");
+      leftover.runner.runCommand("backup", backup);
+
+      restored.restoreBackup(backup);
+
+      assertThat(leftover.runner.tryCommand("policy", "peers", "off").status()).isNotZero();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("K8")
+  void mapVersionRisesAfterARestoreWithASlowClockAndNoFollower(@TempDir Path directory)
+      throws Exception {
+    try (var single = new SingleTracker(directory, false)) {
+      var maps = new MapClient(single.client);
+      Path backup = directory.resolve("backup.zip");
+      single.runner.runCommand("backup", backup);
+      single.emptyDisk();
+      foundCluster(single, backup, System.currentTimeMillis() + 3_600_000);
+      long lostVersion = MapWriteTest.pushMaps(maps, 50, false);
+
+      single.restoreBackup(backup);
+      single.waitUntilReady();
+
+      assertThat(maps.getActiveVersion().version()).isGreaterThan(lostVersion);
     }
   }
 

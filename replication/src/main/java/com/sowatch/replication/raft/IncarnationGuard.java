@@ -70,6 +70,10 @@ final class IncarnationGuard {
         .forEach(each -> mergeEntry(nodeId, each, each != incarnation));
   }
 
+  synchronized boolean hasSupersededEntry(int nodeId) {
+    return getEntries(nodeId).containsValue(true);
+  }
+
   /** {@code listener} runs after each change of the entries, and must not block. */
   synchronized void setListener(Runnable listener) {
     this.listener = listener;

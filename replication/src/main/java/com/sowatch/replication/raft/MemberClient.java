@@ -22,6 +22,7 @@ final class MemberClient {
   static final String QUERY_STATE = "query-state";
   static final String SURVEY = "survey";
   static final String SHARE_INCARNATIONS = "share-incarnations";
+  static final String STORE_INCARNATIONS = "store-incarnations";
   static final String END_INCARNATION = "end-incarnation";
   static final String READ_DIGEST = "read-digest";
   static final String DISCARD_REPLICA = "discard-replica";
@@ -166,6 +167,33 @@ final class MemberClient {
         // Release dc6fd203 has no such request, and must be able to vote during its upgrade.
         .filter(failure -> !failure.endsWith(Transport.NO_HANDLER_PREFIX + SHARE_INCARNATIONS))
         .toList();
+  }
+
+  /**
+   * Returns whether {@code nodeIds} refuse this node's earlier incarnations even after a power
+   * loss. One durable copy suffices, since a restarted member surveys all others. See
+   * model/incarnations.pml.
+   */
+  boolean persistIncarnations(Set<Integer> nodeIds) {
+    byte[] request =
+        new ShareRequest(groupId, ByteBuffer.wrap(incarnations.encodeEntries())).encode();
+    var isStored = new CompletableFuture<Boolean>();
+    var _ =
+        CompletableFuture.allOf(
+                nodeIds.stream()
+                    .map(nodeId ->
+                        transport
+                            .sendRequest(
+                                nodeId, Lane.CONTROL, STORE_INCARNATIONS, request, QUERY_TIMEOUT)
+                            // Earlier releases have no such request, and store in the background.
+                            .handle((_, failure) ->
+                                failure == null
+                                    || Transport.describeFailure(failure)
+                                        .endsWith(Transport.NO_HANDLER_PREFIX + STORE_INCARNATIONS))
+                            .thenApply(isAccepted -> isAccepted && isStored.complete(true)))
+                    .toArray(CompletableFuture[]::new))
+            .thenRun(() -> isStored.complete(nodeIds.isEmpty()));
+    return isStored.join() && shareIncarnations(nodeIds).isEmpty();
   }
 
   /** Returns null if {@code nodeId} runs release dc6fd203, which has no such request. */

@@ -1,5 +1,7 @@
 package com.sowatch.replication.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +61,8 @@ public final class RaftReplica implements Replica {
   private final Recovery recovery;
   private final GroupOperations operations;
   private final AtomicBoolean isIncarnationWritePending = new AtomicBoolean();
+  private volatile CompletableFuture<Boolean> incarnationWrite =
+      CompletableFuture.completedFuture(true);
   private volatile boolean isStopped;
 
   private interface BlockingAction {
@@ -265,21 +270,30 @@ public final class RaftReplica implements Replica {
     return members;
   }
 
-  /** No request waits for the disk, which may be slow or full. */
+  /** Completes once the incarnations that are known now are durable, which may be never. */
+  CompletableFuture<Boolean> getIncarnationWrite() {
+    return incarnationWrite;
+  }
+
+  /** No thread waits for the disk, which may be slow or full. */
   private void scheduleIncarnationWrite() {
     if (!isIncarnationWritePending.getAndSet(true)) {
+      incarnationWrite = new CompletableFuture<>();
       host.workers().execute(this::storeIncarnations);
     }
   }
 
   private void storeIncarnations() {
+    var write = new AtomicReference<>(new CompletableFuture<Boolean>());
     try {
       storage
           .getIncarnationFile()
           .writeContent(() -> {
+            write.set(incarnationWrite);
             isIncarnationWritePending.set(false);
             return members.getIncarnations().encodeEntries();
           });
+      requireNonNull(write.get()).complete(true);
     } catch (IOException e) {
       LOGGER.warn("Group {}: cannot store the superseded incarnations: {}", groupId, e.toString());
       if (!isIncarnationWritePending.getAndSet(true)) {

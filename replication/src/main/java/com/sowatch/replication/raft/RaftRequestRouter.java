@@ -50,6 +50,7 @@ public final class RaftRequestRouter {
     host.transport().registerHandler(MemberClient.QUERY_STATE, router::handleQueryState);
     host.transport().registerHandler(MemberClient.SURVEY, router::handleSurvey);
     host.transport().registerHandler(MemberClient.SHARE_INCARNATIONS, router::handleShare);
+    host.transport().registerHandler(MemberClient.STORE_INCARNATIONS, router::handleStore);
     host.transport().registerHandler(MemberClient.END_INCARNATION, router::handleEndIncarnation);
     host.transport().registerHandler(MemberClient.READ_DIGEST, router::handleReadDigest);
     host.transport().registerHandler(MemberClient.DISCARD_REPLICA, router::handleDiscardReplica);
@@ -166,6 +167,13 @@ public final class RaftRequestRouter {
         .getIncarnations()
         .mergeEntries(request.entries());
     return completedFuture(new byte[0]);
+  }
+
+  private CompletableFuture<byte[]> handleStore(int senderId, byte[] bytes) {
+    var request = MemberClient.ShareRequest.decode(bytes);
+    RaftReplica replica = findReplica(request.groupId(), senderId);
+    replica.getMembers().getIncarnations().mergeEntries(request.entries());
+    return replica.getIncarnationWrite().thenApply(_ -> new byte[0]);
   }
 
   private CompletableFuture<byte[]> handleEndIncarnation(int senderId, byte[] bytes) {

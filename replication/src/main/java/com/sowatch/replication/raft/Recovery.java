@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +79,10 @@ final class Recovery {
     if (!survey.states().containsKey(selfId)) {
       return;
     }
+    Set<Integer> otherVoterIds =
+        RecoveryRule.findBestState(selfId, survey.states()).memberIds().stream()
+            .filter(nodeId -> nodeId != selfId && survey.states().containsKey(nodeId))
+            .collect(Collectors.toSet());
     // A member of another founding has lost this one's data, like one with an empty disk.
     survey
         .failures()
@@ -89,7 +94,13 @@ final class Recovery {
     switch (RecoveryRule.evaluateStates(selfId, survey.states(), hostIds)) {
       case Bounds bounds -> {
         knownMemberIds = survey.states().keySet();
-        adoptBounds(bounds);
+        if (gate.getBounds() == null
+            && members.getIncarnations().hasSupersededEntry(selfId)
+            && !members.persistIncarnations(otherVoterIds)) {
+          detail = "waiting for members " + otherVoterIds + " to store its restart";
+        } else {
+          adoptBounds(bounds);
+        }
       }
       case Waiting waiting -> {
         if (!waiting.memberIds().isEmpty()) {

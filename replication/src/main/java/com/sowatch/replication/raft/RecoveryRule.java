@@ -35,15 +35,7 @@ final class RecoveryRule {
    */
   static Verdict evaluateStates(
       int selfId, Map<Integer, MemberState> states, @Nullable Set<Integer> hostIds) {
-    // Ties go to the replica's own state. Only the best log is sure to name the current members.
-    MemberState best =
-        states.entrySet().stream()
-            .max(
-                Comparator.comparing(
-                        (Map.Entry<Integer, MemberState> entry) -> entry.getValue().lastLogId())
-                    .thenComparing(entry -> entry.getKey() == selfId))
-            .orElseThrow()
-            .getValue();
+    MemberState best = findBestState(selfId, states);
     Set<Integer> memberIds = best.memberIds();
     if (memberIds.isEmpty()) {
       return new Waiting("has no data, and no node with data has made contact", memberIds);
@@ -73,5 +65,16 @@ final class RecoveryRule {
     return new Bounds(
         states.values().stream().mapToLong(MemberState::term).max().orElseThrow(),
         members.stream().map(MemberState::lastLogId).max(Comparator.naturalOrder()).orElseThrow());
+  }
+
+  /** Only the best log is sure to name the current members. Ties go to the replica's own. */
+  static MemberState findBestState(int selfId, Map<Integer, MemberState> states) {
+    return states.entrySet().stream()
+        .max(
+            Comparator.comparing(
+                    (Map.Entry<Integer, MemberState> entry) -> entry.getValue().lastLogId())
+                .thenComparing(entry -> entry.getKey() == selfId))
+        .orElseThrow()
+        .getValue();
   }
 }

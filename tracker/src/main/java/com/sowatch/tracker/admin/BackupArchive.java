@@ -14,6 +14,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.FileVisitOption;
@@ -21,6 +22,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +36,7 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The form of a backup: a ZIP archive of a control table, map files and manifests, named as in a
@@ -41,13 +45,25 @@ import java.util.zip.ZipOutputStream;
 public final class BackupArchive {
   static final long MAX_EXTRACTED_BYTES = 256L << 30;
 
+  private static final String TIME_ENTRY_NAME = "time";
   private static final Pattern ENTRY_NAME =
       Pattern.compile(
           "control-table\\.gz|maps/\\d{1,18}(\\.snapshot|\\.delta|-[0-9a-f]{1,16}\\.staged)"
               + "|metadata/[0-9a-f]{64}\\.manifest\\.gz");
 
-  /** {@code incompleteTitleNames} are the titles with origins whose manifests the archive lacks. */
-  public record Summary(String foundingId, List<String> incompleteTitleNames) {}
+  /**
+   * What an archive holds.
+   *
+   * @param incompleteTitleNames the titles with origins whose manifests it lacks
+   * @param time before which it has every write; null for a directory or an earlier release's
+   *     backup
+   * @param trackerUrls the admin URLs of its cluster's members
+   */
+  public record Summary(
+      String foundingId,
+      List<String> incompleteTitleNames,
+      @Nullable Instant time,
+      List<URI> trackerUrls) {}
 
   private BackupArchive() {}
 
@@ -68,18 +84,22 @@ public final class BackupArchive {
   /** Throws {@link IOException} if {@code archive} is truncated. */
   public static Summary readSummary(Path archive) throws IOException {
     try (FileSystem entries = FileSystems.newFileSystem(archive)) {
+      Path timeFile = entries.getPath(TIME_ENTRY_NAME);
       var table = new ControlBackup(entries.getPath(ControlBackup.FILE_NAME));
       return new Summary(
           table.getFoundingId(),
           table.listOriginTitleNames(digest ->
-              !Files.exists(entries.getPath(formatEntryName(MetadataFile.forManifest(digest))))));
-    } catch (ProviderNotFoundException | ZipException e) {
+              !Files.exists(entries.getPath(formatEntryName(MetadataFile.forManifest(digest))))),
+          Files.exists(timeFile) ? Instant.parse(Files.readString(timeFile)) : null,
+          table.listTrackerUrls());
+    } catch (ProviderNotFoundException | ZipException | DateTimeParseException e) {
       throw new IOException("the file is not a complete ZIP archive", e);
     }
   }
 
   /** Omits the manifests that no tracker supplies. Leaves {@code output} open. */
   static void writeArchive(
+      Instant time,
       byte[] table,
       MapService.Snapshot snapshot,
       Set<String> manifestDigests,
@@ -89,6 +109,8 @@ public final class BackupArchive {
     ZipOutputStream archive = openArchive(output);
     archive.putNextEntry(new ZipEntry(ControlBackup.FILE_NAME));
     archive.write(table);
+    archive.putNextEntry(new ZipEntry(TIME_ENTRY_NAME));
+    archive.write(time.toString().getBytes(ISO_8859_1));
     if (snapshot.version() > 0) {
       archive.putNextEntry(
           new ZipEntry(MapBackup.DIRECTORY_NAME + "/" + snapshot.version() + ".snapshot"));

@@ -29,6 +29,7 @@ import java.io.PushbackInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -121,6 +122,7 @@ public final class BackupRoutes {
   }
 
   private void sendBackup(HttpCall call) throws IOException, InterruptedException {
+    Instant time = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     byte[] table = ControlBackup.encodeTable(control.getStore());
     // After the table, so that it is at least the version that the table names.
     MapService.Snapshot snapshot = maps.readSnapshot();
@@ -128,7 +130,12 @@ public final class BackupRoutes {
     Set<String> digests =
         Set.copyOf(new Catalogue(control.getStore()).listOriginDigests().values());
     BackupArchive.writeArchive(
-        table, snapshot, digests, metadata, call.startStream(FoundingClient.BACKUP_MEDIA_TYPE));
+        time,
+        table,
+        snapshot,
+        digests,
+        metadata,
+        call.startStream(FoundingClient.BACKUP_MEDIA_TYPE));
   }
 
   private Founding foundCluster(HttpCall call) throws IOException, InterruptedException {

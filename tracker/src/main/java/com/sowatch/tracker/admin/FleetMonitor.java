@@ -219,7 +219,8 @@ public final class FleetMonitor implements AutoCloseable {
             .mapToObj(id -> String.valueOf(catalogue.findName(id)))
             .toList(),
         servers,
-        false);
+        false,
+        Math.max(0, control.getLayout().getValue().getShards().size() - sample.shardCount));
   }
 
   /** The map may have changed since the server was last live. */

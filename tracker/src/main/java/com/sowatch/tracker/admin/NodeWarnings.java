@@ -2,6 +2,7 @@ package com.sowatch.tracker.admin;
 
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.Layout;
+import com.sowatch.tracker.control.LostPolicy;
 import com.sowatch.tracker.control.NodeRpc;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,7 +44,10 @@ public final class NodeWarnings {
     List<Integer> nodeIds = control.getLayout().getValue().getMemberIds();
     return Stream.concat(
             Stream.concat(
-                Stream.ofNullable(control.getStore().getFeatureVersion().findObstacle()),
+                Stream.of(
+                        control.getStore().getFeatureVersion().findObstacle(),
+                        LostPolicy.findWarning(control.getStore()))
+                    .flatMap(Stream::ofNullable),
                 Stream.ofNullable(describeRestoredRevocations())),
             control.getRpc().callNodes(nodeIds, LIST, true).entrySet().stream()
                 .flatMap(node ->
@@ -66,6 +70,7 @@ public final class NodeWarnings {
         warnings.add("the certificate of " + listener + ".tls is valid only until " + expiry);
       }
     });
+    control.findClockDisagreement().ifPresent(warnings::add);
     for (Path directory : control.getStore().getDivergedCopies().listDirectories()) {
       warnings.add(
           directory

@@ -15,6 +15,7 @@ import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
+import com.sowatch.tracker.control.LostPolicy;
 import com.sowatch.tracker.control.Setting;
 import com.sowatch.tracker.control.WriteGuard;
 import com.sowatch.tracker.map.MapService;
@@ -119,11 +120,11 @@ public final class PolicyRoutes {
         "copy_budget_percent",
         call -> call.readJson(CopyBudgetRequest.class).copyBudgetPercent);
     addValueRoute(
-        http, "peers", "peers/is_enabled", call -> call.readJson(PeersRequest.class).isEnabled);
+        http, "peers", LostPolicy.PEERS_FIELD, call -> call.readJson(PeersRequest.class).isEnabled);
     addValueRoute(
         http,
         "rollout",
-        "peers/rollout_percent",
+        LostPolicy.ROLLOUT_FIELD,
         call -> call.readJson(RolloutRequest.class).rolloutPercent);
     addSetRoutes(
         http,
@@ -224,22 +225,29 @@ public final class PolicyRoutes {
       WriteGuard guard, String subject, String field, Function<JsonNode, Object> change)
       throws InterruptedException {
     return describePolicy(
-        policy.updateValue(
-            guard,
-            SUBJECT_PREFIX + subject,
-            old -> {
-              ObjectNode tree = Json.MAPPER.valueToTree(old);
-              JsonPointer path = JsonPointer.compile("/" + field);
-              tree.withObject(path.head())
-                  .set(
-                      path.last().getMatchingProperty(),
-                      Json.MAPPER.valueToTree(change.apply(tree.requiredAt(path))));
-              try {
-                return Json.MAPPER.treeToValue(tree, ShardPolicy.class);
-              } catch (JacksonException e) {
-                throw new IllegalArgumentException(Json.describeError(e), e);
-              }
-            }));
+        store.runTransaction(draft -> {
+          if (!draft.claimSubject(guard, SUBJECT_PREFIX + subject)) {
+            return policy.applyChange(draft, old -> old);
+          }
+          ShardPolicy changed = policy.applyChange(draft, old -> changeField(old, field, change));
+          LostPolicy.recordWrite(draft, field, changed.peers());
+          return changed;
+        }));
+  }
+
+  private static ShardPolicy changeField(
+      ShardPolicy old, String field, Function<JsonNode, Object> change) {
+    ObjectNode tree = Json.MAPPER.valueToTree(old);
+    JsonPointer path = JsonPointer.compile("/" + field);
+    tree.withObject(path.head())
+        .set(
+            path.last().getMatchingProperty(),
+            Json.MAPPER.valueToTree(change.apply(tree.requiredAt(path))));
+    try {
+      return Json.MAPPER.treeToValue(tree, ShardPolicy.class);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(Json.describeError(e), e);
+    }
   }
 
   private static Set<JsonNode> changeSet(

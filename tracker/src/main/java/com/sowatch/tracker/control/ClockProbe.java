@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares this node's wall clock, by which credentials expire, with the members' clocks. One
@@ -21,6 +22,7 @@ final class ClockProbe {
 
   private final NodeRpc rpc;
   private volatile String problem = "";
+  private volatile @Nullable String disagreement;
   private int nextIndex;
 
   ClockProbe(NodeRpc rpc) {
@@ -34,12 +36,14 @@ final class ClockProbe {
         IntStream.range(0, Math.min(SAMPLE_COUNT, memberIds.size()))
             .mapToObj(_ -> memberIds.get(Math.floorMod(nextIndex++, memberIds.size())))
             .toList();
-    if (!problem.isEmpty()
+    if (disagreement != null
         || measureOffsets(sampleIds).stream()
                 .filter(offsetMs -> Math.abs(offsetMs) <= MAX_OFFSET_MS)
                 .count()
             < sampleIds.size()) {
-      problem = describeOffset(measureOffsets(memberIds), memberIds.size());
+      List<Long> offsetsMs = measureOffsets(memberIds);
+      problem = describeOffset(offsetsMs, memberIds.size());
+      disagreement = describeDisagreement(offsetsMs);
     }
   }
 
@@ -54,6 +58,19 @@ final class ClockProbe {
   /** Returns why this node's clock counts as wrong, or an empty string. */
   String getProblem() {
     return problem;
+  }
+
+  @Nullable String findDisagreement() {
+    return disagreement;
+  }
+
+  /** Returns null unless any member's clock differs, with or without a majority on either side. */
+  static @Nullable String describeDisagreement(List<Long> offsetsMs) {
+    long count = offsetsMs.stream().filter(offsetMs -> Math.abs(offsetMs) > MAX_OFFSET_MS).count();
+    return count == 0
+        ? null
+        : "its clock differs by over 5 minutes from %d of the trackers'; compare each with a time server"
+            .formatted(count);
   }
 
   /**

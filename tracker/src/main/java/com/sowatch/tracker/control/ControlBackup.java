@@ -5,6 +5,7 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.io.Json;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,6 +45,13 @@ public final class ControlBackup {
 
   public Map<String, String> getValues(String prefix) {
     return table.getValues(prefix);
+  }
+
+  public List<URI> listTrackerUrls() {
+    Layout layout = parseLayout(table);
+    return layout == null
+        ? List.of()
+        : layout.getMembers().stream().map(TrackerNode::adminUrl).toList();
   }
 
   public String getFoundingId() {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
@@ -211,6 +212,11 @@ public final class ControlPlane implements AutoCloseable {
         return new ClusterView(polled, reports);
       }
     }
+  }
+
+  /** See {@link ClockProbe#describeDisagreement}. */
+  public Optional<String> findClockDisagreement() {
+    return Optional.ofNullable(reporter.findClockDisagreement());
   }
 
   /** Returns why this node's disk counts as failed, or an empty string. */

@@ -9,9 +9,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +37,9 @@ public final class ControlStore implements AutoCloseable {
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
+  /** Above the time that a founding waits for its leader. An abandoned one must not last. */
+  private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(30);
+
   private final ControlTable copy = new ControlTable();
   private final CatalogueIndex catalogueIndex = new CatalogueIndex(copy);
   private final Revocations revocations = new Revocations(this);
@@ -55,6 +60,10 @@ public final class ControlStore implements AutoCloseable {
   private volatile boolean hasSaveFailed;
 
   private volatile int lastLeaderId = Replica.NO_LEADER;
+
+  // Guarded by copy.
+  private final Set<String> reservedFoundingIds = new HashSet<>();
+  private long reservationExpiryNs = System.nanoTime();
 
   /** The reads and writes of one attempt at a transaction. */
   public final class Draft {
@@ -105,6 +114,10 @@ public final class ControlStore implements AutoCloseable {
 
     void refuseWrites(RuntimeException cause) {
       refusal = cause;
+    }
+
+    boolean isRefused() {
+      return refusal != null;
     }
 
     void startEpoch(long newMinEpoch) {
@@ -280,6 +293,18 @@ public final class ControlStore implements AutoCloseable {
     return copy;
   }
 
+  /**
+   * For a while, lets an empty tracker take only a table whose founding has reserved it, and not a
+   * leftover tracker's. Returns false if it has a copy.
+   */
+  boolean reserveFounding(String foundingId) {
+    synchronized (copy) {
+      reservedFoundingIds.add(foundingId);
+      reservationExpiryNs = System.nanoTime() + RESERVATION_TIMEOUT.toNanos();
+      return copy.getRevision() == 0;
+    }
+  }
+
   /** Makes {@code table} the durable copy of an empty tracker. Returns false if it has one. */
   boolean createCopy(ControlTable.Page table) throws IOException {
     fileLock.lock();
@@ -437,18 +462,24 @@ public final class ControlStore implements AutoCloseable {
     if (page.tableRevision() < tableRevision || ControlTable.getEpoch(tableRevision) != epoch) {
       throw new ReplicationException("node " + nodeId + " changed its table during a transfer");
     }
+    var changes = new ControlTable.Page(entries, tableRevision, tableRevision);
     synchronized (copy) {
       // An empty tracker may have fetched from two foundings at once.
-      if (startRevision == 0 && copy.getRevision() > 0) {
+      if (startRevision == 0 && (copy.getRevision() > 0 || isReservedForAnother(changes))) {
         return null;
       }
       if (tableRevision > copy.getRevision()) {
-        copy.applyPage(new ControlTable.Page(entries, tableRevision, tableRevision), isWhole);
+        copy.applyPage(changes, isWhole);
         server.publishFoundingId();
       }
     }
     listeners.forEach(Runnable::run);
     return quorumAge;
+  }
+
+  private boolean isReservedForAnother(ControlTable.Page table) {
+    return System.nanoTime() - reservationExpiryNs < 0
+        && !reservedFoundingIds.contains(TermOpening.findFoundingId(table));
   }
 
   private ControlServer.FetchResponse fetchPage(

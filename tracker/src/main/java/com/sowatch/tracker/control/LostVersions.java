@@ -1,10 +1,13 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.admin.PolicyWrites;
 import com.sowatch.admin.ReachedVersions;
 import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.map.ControlMapCluster;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,19 +33,29 @@ public final class LostVersions {
   public static boolean mergeVersions(
       ControlStore store, ReachedVersions returned, DocumentSigner signer)
       throws InterruptedException {
+    PolicyWrites writes = returned.policyWrites();
     return signer.isAuthentic(formatVersions(returned), returned.signature())
+        && (writes == null
+            || signer.isAuthentic(
+                formatWrites(writes), Objects.toString(returned.policySignature(), "")))
         && store.runTransaction(draft -> {
           planRaise(store.getCopy(), draft::getEntry, returned).forEach(draft::putValue);
+          if (writes != null) {
+            LostPolicy.mergeWrites(draft, writes);
+          }
           return true;
         });
   }
 
   static ReachedVersions signVersions(ControlStore store, DocumentSigner signer) {
     ReachedVersions versions = readVersions(store.getCopy());
+    PolicyWrites writes = LostPolicy.findWrites(store);
     return new ReachedVersions(
         versions.mapVersion(),
         versions.routingVersion(),
-        signer.signText(formatVersions(versions)));
+        signer.signText(formatVersions(versions)),
+        writes,
+        writes == null ? null : signer.signText(formatWrites(writes)));
   }
 
   /** The result has no signature. */
@@ -80,6 +93,10 @@ public final class LostVersions {
 
   private static String formatVersions(ReachedVersions versions) {
     return "versions " + versions.mapVersion() + " " + versions.routingVersion();
+  }
+
+  private static String formatWrites(PolicyWrites writes) {
+    return "policy-writes " + Json.toText(writes);
   }
 
   private static long parseVersion(@Nullable String text) {

@@ -118,6 +118,10 @@ final class NodeReporter {
     return shardId < hints.size() ? hints.get(shardId) : Replica.NO_LEADER;
   }
 
+  @Nullable String findClockDisagreement() {
+    return clockProbe.findDisagreement();
+  }
+
   void compareClocks() throws InterruptedException {
     if (layout.hasValue()) {
       clockProbe.probeNodes(layout.getValue().getMemberIds());

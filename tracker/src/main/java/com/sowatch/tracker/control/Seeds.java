@@ -82,7 +82,7 @@ final class Seeds {
   /** Makes {@code table} this tracker's copy, unless a seed has changed since {@code states}. */
   void commitTable(List<State> states, ControlTable.Page table)
       throws IOException, InterruptedException {
-    String ownNonce = UUID.randomUUID().toString();
+    String ownNonce = String.valueOf(TermOpening.findFoundingId(table));
     // In the order of the ids, so that one of two concurrent foundings gets all seeds.
     for (State state : states) {
       if (!rpc.callNode(state.node.id(), RESERVE, new Reservation(state.nonce, ownNonce))) {
@@ -126,7 +126,7 @@ final class Seeds {
   }
 
   private synchronized boolean replaceNonce(Reservation reservation) {
-    if (!nonce.equals(reservation.expectedNonce) || store.getCopy().getRevision() > 0) {
+    if (!nonce.equals(reservation.expectedNonce) || !store.reserveFounding(reservation.newNonce)) {
       return false;
     }
     nonce = reservation.newNonce;

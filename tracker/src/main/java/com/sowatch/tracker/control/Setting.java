@@ -62,7 +62,8 @@ public final class Setting<T> {
     return store.runTransaction(draft -> guard.hasClaimed(draft, subject));
   }
 
-  T applyChange(ControlStore.Draft draft, UnaryOperator<T> change) {
+  /** Adds a change of the current value to {@code draft}, and returns the result. */
+  public T applyChange(ControlStore.Draft draft, UnaryOperator<T> change) {
     T oldValue = parseValue(draft.getValue(key));
     T newValue = change.apply(oldValue);
     if (!newValue.equals(oldValue)) {

@@ -42,6 +42,15 @@ final class TermOpening {
     }
   }
 
+  /** Returns null if {@code page} lacks the id. */
+  static @Nullable String findFoundingId(ControlTable.Page page) {
+    return page.entries().stream()
+        .filter(entry -> entry.key().equals(FOUNDING_ID_KEY))
+        .findAny()
+        .map(ControlTable.Entry::value)
+        .orElse(null);
+  }
+
   /** A table that is adopting a copy has entries of both, and must go on. */
   static boolean hasDiverged(ControlTable table, ControlTable copy) {
     return readNumber(table, PENDING_EPOCH_KEY) == 0

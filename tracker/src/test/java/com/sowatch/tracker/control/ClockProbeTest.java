@@ -3,6 +3,7 @@ package com.sowatch.tracker.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.io.Json;
+import com.sowatch.testing.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +32,18 @@ class ClockProbeTest extends ModelCluster {
         Arrays.stream(offsetsSeconds.split(" ")).map(text -> 1000 * Long.parseLong(text)).toList();
 
     assertThat(ClockProbe.describeOffset(offsetsMs, memberCount)).isEqualTo(expected);
+  }
+
+  @Test
+  void disagreementIsReportedWithoutAMajority() {
+    assertThat(ClockProbe.describeDisagreement(List.of(0L, 7_200_000L))).contains("from 1 of");
+    assertThat(ClockProbe.describeDisagreement(List.of(0L, 300_000L))).isNull();
+  }
+
+  @Test
+  @ExpectedFailure("tracker-clock")
+  void rightClockIsNotBlamedByTwoThatShareAnError() {
+    assertThat(ClockProbe.describeOffset(List.of(0L, -7_200_000L, -7_200_000L), 3)).isEmpty();
   }
 
   @Test

@@ -141,6 +141,22 @@ class SeedsTest {
     assertThat(nodes.get(1).seeds.collectStates()).anyMatch(state -> state.data() != null);
   }
 
+  @Test
+  void reservedSeedTakesNoLeftoverTable() throws Exception {
+    var leftover = new Node(4);
+    nodes.put(4, leftover);
+    List<Seeds.State> states = nodes.get(1).seeds.collectStates();
+    Layout layout = Layout.foundCluster(states.stream().map(Seeds.State::node).toList(), 1);
+    leftover.store.createCopy(FirstTable.createEmpty(layout, "earlier"));
+    nodes.get(1).foundCluster(states);
+
+    nodes.get(2).store.fetchChanges(4, false);
+    nodes.get(2).store.fetchChanges(1, false);
+
+    assertThat(nodes.get(2).store.getServer().findFoundingId())
+        .isEqualTo(nodes.get(1).store.getServer().findFoundingId());
+  }
+
   private boolean assertRefused(int nodeId, List<Seeds.State> states) {
     assertThatThrownBy(() -> nodes.get(nodeId).foundCluster(states))
         .isInstanceOfSatisfying(HttpError.class, error -> assertThat(error.isRetryable()).isTrue());

@@ -2,6 +2,7 @@ package com.sowatch.tracker.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,19 @@ class TermHistoryTest {
     assertThat(TermOpening.hasDiverged(forked, table)).isTrue();
     assertThat(TermOpening.hasDiverged(table, forked)).isTrue();
     assertThat(isExcludedByFetch(forked)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("memory-rollback")
+  void positionOfALostHistoryIsUnknownAfterARollbackWithinATerm() {
+    openTerm(table);
+    ControlTable rolledBack = copyTable(table);
+    writeValues(table, 2);
+
+    writeValues(rolledBack, 5);
+
+    long lostPosition = TermHistory.fromTable(table).getPosition();
+    assertThat(TermHistory.fromTable(rolledBack).findRevision(lostPosition)).isNull();
   }
 
   @Test
