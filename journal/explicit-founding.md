@@ -23,7 +23,7 @@ The founding replaces each nonce by its own id, and commits under the lock of it
 This holds only if both have the same seeds, so seeds with different lists are refused.
 
 A seed can still join a leftover tracker between its reservation and its first fetch. Pinning the founding id at the reservation would prevent that, but an abandoned founding would then keep the seed from ever joining.
-Without the pin, a control group that needs this seed never forms, and nothing is acknowledged.
+Without the pin, a control group that needs this seed never forms, and nothing is acknowledged. The pin [now exists](bugs/reserved-seed.md), with a timeout.
 
 **Repetition.** CockroachDB fails a second `init`, so a script cannot tell its own interrupted attempt from an existing cluster. Always succeeding would invite `init` into playbooks.
 A repetition succeeds only with the same backup and before the first admin write, which is exactly when the state is the requested one.

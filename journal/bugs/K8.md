@@ -1,6 +1,6 @@
 # K8: a restore can give lower routing and map versions than clients hold
 
-Status: fixed
+Status: open
 
 From the journal. The routing version was the layout's revision, and a restore's epoch counted hours, so two restores in one hour repeated versions. With a clock that is behind, the map version is too low as well.
 
@@ -22,3 +22,5 @@ My first version kept one time for both versions. The higher then hid a fall of 
 **Impossible.** If the clocks are behind and every follower has lost its disk too, only viewers know the lost versions. Trusting them would let any viewer exhaust the version space. Those viewers get no lists until the clocks are corrected and the backup is restored again.
 
 **Test.** `LostVersionsTest` restores with slow clocks, or rolls back, while the follower is stopped. Both cases fail if it does not store the versions. It replaces `VersionTimeTest` and the expected failure `restoreWithASlowClockRaisesTheRoutingVersion`, which asked for the impossible case.
+
+The impossible case is an expected failure again: `LostVersionsTest.mapVersionRisesAfterARestoreWithASlowClockAndNoFollower`. Viewers could hold signed versions as followers do, but that adds a MAC to the replies of every client, and only those of a later release could return it.

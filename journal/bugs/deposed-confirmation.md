@@ -1,10 +1,15 @@
 # deposed-confirmation: a control leader without a quorum keeps confirming its catalogue
 
-Status: open
+Status: fixed
 
 Found by a model [testing the tracker's core](../testing-core-0.5.md). The control leader was cut off, and the others undid a withdrawal. It answered `TITLE_WITHDRAWN` without `is_catalogue_stale` for 12 s after the cut, and for 21 s with `election_timeout_ms: 2000`.
 The protocol says 10 s, and viewers assume 11 s. A viewer stops playing at such a refusal.
 
 **Cause.** `ControlStore.followLeader` takes any fetch from a node that believes it leads as a confirmation. A leader keeps that belief for up to six election timeouts without a quorum. Only `serveBarrier` demands a commit.
 
-**Test.** `control/deposed_leader_confirms_catalogue`, and its variant `long_timeout`.
+**Fix.** A leader's response says how long ago it sent the last heartbeat that a majority accepted, and the confirmation is dated back by that. Revocations and the policy use the same age.
+A commit for each confirmation would also work, but would sync every voter's disk each second.
+
+**Cost.** Confirmations are older by up to one heartbeat interval, 125 ms by default.
+
+**Tests.** `control/deposed_leader_confirms_catalogue` in both variants, and `QuorumAgeTest`.

@@ -1,6 +1,6 @@
 # recovery-on-removed-tracker: `node recover` on a removed tracker discards the real survivor's data
 
-Status: open
+Status: fixed
 
 Found by a model [testing the operator's tools](../testing-operations-0.5.md). Tracker 1 died, and was replaced as the runbook says: add tracker 4, then `node remove 1`. A policy change, a map and a title were acknowledged afterwards, and tracker 4 had them. Trackers 2 and 3 were then lost, and the machine of tracker 1 booted. Its URL was still the first in `SOWATCH_TRACKERS`.
 
@@ -12,4 +12,8 @@ Every member was running or named as lost, so the control group should have take
 
 **Cause.** `Operations.recoverQuorum` polls only the members in the answering tracker's own layout. Tracker 1's layout lacks both tracker 4 and its own removal, and every member that could have corrected it is lost. `NodeAnnouncer` calls only members, so tracker 4 never announces itself to tracker 1. After the recovery, tracker 4 reaches the new leader through its `seeds`, and `DivergedCopies` adopts that leader's history.
 
-**Test.** `restore/removed_tracker_runs_recovery`.
+**Fix.** Members also announce themselves to removed trackers, which then fetch the current table. A recovery first adopts the latest copy on any tracker that it knows of, and is refused on one that is no member. See [stored layouts](../stored-layouts.md).
+
+**Limit.** A removed tracker that no member can reach looks like a sole survivor. If the operator runs the recovery there, the real survivor later saves its writes in `diverged-ID`. That is [forced-recovery-loss](forced-recovery-loss.md): a member neither answered nor was named.
+
+**Tests.** `restore/removed_tracker_runs_recovery` and `NodeAnnouncerTest.removedNodeIsToldOfAMember`.

@@ -32,3 +32,8 @@ Waiting for it would let one hung disk stop a group whose other follower restart
   `RecoveryTest.voterThatWasFencedDuringAReplacementRefusesTheReplacedReplica` commits an entry with the replaced replica without that.
 
 **Tests.** Both cases of `RecoveryTest.replacedReplicaThatStillRunsFormsNoQuorum` fail if nothing is superseded. The reproduction passes.
+
+**The last gap: a power loss before the write.** A restarted replica now takes part only once one other member has stored its earlier incarnations as superseded. One suffices, since a member that restarts surveys all others, so one hung disk still stops nothing.
+That rule alone failed in `model/incarnations.pml`: a member could restart and survey the other just before that one stored. So the replica then sends the entries to all members again.
+A restart costs one more file sync and two round trips. Members of earlier releases count as having stored.
+`RecoveryTest.restartedReplicaTakesPartOnlyOnceOneMemberHasStoredThat` covers the wait. No test cuts the power in that window.

@@ -12,3 +12,5 @@ The group rightly waits for that tracker's copy, but `status` exited with 0 and 
 So `status` now makes the empty commit that consistent reads already share, and is not ready unless that succeeds within 3 s. A leader that cannot open its term also shows the reason as its health.
 
 **Test.** The system test `restore/empty_founders_adopt_stale_copy:status` failed before.
+
+`node recover` now names the control group when it has ended that wait.

@@ -1,5 +1,6 @@
 package com.sowatch.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param policySignature the MAC of {@code policyWrites}. Earlier releases omit both
  */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 public record ReachedVersions(
     long mapVersion,
     long routingVersion,

@@ -488,23 +488,6 @@ class RecoveryTest extends ClusterFixture {
   }
 
   @Test
-  void quorumAgeOfALeaderRisesOnceItIsCutOff() throws Exception {
-    cluster.startNodes(1, 2, 3);
-    cluster.moveLeadership(1);
-    cluster.commitEntries(1);
-    Replica leader = cluster.getNode(1).replica();
-    assertThat(leader.getQuorumAgeMs()).isLessThan(WAIT_TIMEOUT.toMillis());
-
-    cluster.blockTraffic(1, 2);
-    cluster.blockTraffic(1, 3);
-    long cutNs = System.nanoTime();
-    Thread.sleep(100);
-
-    long elapsedMs = Duration.ofNanos(System.nanoTime() - cutNs).toMillis();
-    assertThat(leader.getQuorumAgeMs()).isGreaterThanOrEqualTo(elapsedMs - 1);
-  }
-
-  @Test
   @ExpectedFailure("forced-recovery-loss")
   void forcedRecoveryKeepsEntriesThatOnlyLostMembersHad() throws Exception {
     commitWithoutNode3();

@@ -409,6 +409,7 @@ class OpenApiTest {
         "PUT /v1/backup/confirmation",
         "GET /v1/directory");
     callRoute("POST /v1/join-rates", "{'service_id':1,'rates_by_shard_id':{'0':5}}");
+    callRoute("POST /v1/catalogue/polls", "{'follower_id':'silent','position':null,'cursor':null}");
     callRoute("PUT /v1/nodes/1/state", "{'state':'active'}");
     callRoute("PUT /v1/shard-count", "{'shard_count':2}");
     callRoute(

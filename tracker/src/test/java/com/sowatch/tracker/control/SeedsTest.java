@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.replication.Messenger;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -143,6 +144,16 @@ class SeedsTest {
 
   @Test
   void reservedSeedTakesNoLeftoverTable() throws Exception {
+    assertLeftoverTableIsRefused(false);
+  }
+
+  @Test
+  @ExpectedFailure("reserved-seed")
+  void restartedSeedTakesNoLeftoverTable() throws Exception {
+    assertLeftoverTableIsRefused(true);
+  }
+
+  private void assertLeftoverTableIsRefused(boolean restartsSeed) throws Exception {
     var leftover = new Node(4);
     nodes.put(4, leftover);
     List<Seeds.State> states = nodes.get(1).seeds.collectStates();
@@ -150,6 +161,9 @@ class SeedsTest {
     leftover.store.createCopy(FirstTable.createEmpty(layout, "earlier"));
     nodes.get(1).foundCluster(states);
 
+    if (restartsSeed) {
+      nodes.put(2, new Node(2)).rpc.close();
+    }
     nodes.get(2).store.fetchChanges(4, false);
     nodes.get(2).store.fetchChanges(1, false);
 
