@@ -2,6 +2,7 @@ package com.sowatch.admin;
 
 import com.sowatch.source.net.DirectedClient;
 import com.sowatch.source.net.MultiAddressClient;
+import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -9,11 +10,17 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Reaches every address of the trackers' host names. Thread-safe. */
@@ -25,6 +32,10 @@ final class TrackerConnections implements AutoCloseable {
       return url + (address == null ? "" : " at " + address.getHostAddress());
     }
   }
+
+  private static final Duration MAX_UNPROBED_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
 
   private final HttpClient client;
   private final MultiAddressClient.Resolver resolver;
@@ -55,7 +66,56 @@ final class TrackerConnections implements AutoCloseable {
     listTargets(url).stream().skip(1).findFirst().ifPresent(this::preferTarget);
   }
 
+  /**
+   * A request that may take minutes ends as soon as its tracker no longer answers probes, since a
+   * paused process or a host without power closes no connection.
+   */
   HttpResponse<InputStream> sendRequest(Target target, HttpRequest request)
+      throws IOException, InterruptedException {
+    if (request.timeout().filter(each -> each.compareTo(MAX_UNPROBED_TIMEOUT) <= 0).isPresent()) {
+      return sendUnprobedRequest(target, request);
+    }
+    var response = new FutureTask<>(() -> sendUnprobedRequest(target, request));
+    Thread.startVirtualThread(response);
+    try {
+      while (true) {
+        try {
+          return response.get(PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException _) {
+          if (isSilent(target) && response.cancel(true)) {
+            throw new HttpTimeoutException("the tracker has stopped answering");
+          }
+        }
+      }
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException failure) {
+        throw failure;
+      }
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+    } finally {
+      response.cancel(true);
+    }
+  }
+
+  /** Any response, and even a refused connection, shows that the host is there. */
+  private boolean isSilent(Target target) throws InterruptedException {
+    var probe = HttpRequest.newBuilder(target.url.resolve("/health")).timeout(PROBE_TIMEOUT);
+    long endMs = MonotonicClock.readMs() + PROBE_TIMEOUT.toMillis();
+    // Connecting has a shorter timeout, and one lost packet can exceed it.
+    while (MonotonicClock.readMs() < endMs) {
+      try {
+        sendUnprobedRequest(target, probe.build()).body().close();
+        return false;
+      } catch (HttpTimeoutException _) {
+        // Probes again until endMs.
+      } catch (IOException _) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private HttpResponse<InputStream> sendUnprobedRequest(Target target, HttpRequest request)
       throws IOException, InterruptedException {
     return target.address == null
         ? client.send(request, HttpResponse.BodyHandlers.ofInputStream())

@@ -4,6 +4,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.SavingsReport;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
+import com.sowatch.http.IdleWatchdog;
 import com.sowatch.protocol.io.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -81,7 +82,10 @@ public final class ReportCommand {
   }
 
   private static String fetchText(AdminClient client, String path) throws IOException {
-    try (InputStream body = client.sendRequest(path, request -> request.timeout(TIMEOUT)).body()) {
+    try (InputStream body =
+        IdleWatchdog.guardInput(
+            client.sendRequest(path, request -> request.timeout(TIMEOUT)).body(),
+            IdleWatchdog.DEFAULT_TIMEOUT)) {
       return new String(body.readAllBytes(), StandardCharsets.UTF_8);
     }
   }

@@ -180,7 +180,8 @@ public record MapClient(AdminClient client) {
                 ? client.sendRequest(path, customizer)
                 : client.sendWrite(path, customizer))
             .body()) {
-      return Json.MAPPER.readValue(response, type);
+      return Json.MAPPER.readValue(
+          IdleWatchdog.guardInput(response, IdleWatchdog.DEFAULT_TIMEOUT), type);
     } catch (JacksonException e) {
       throw new IOException("invalid response: " + Json.describeError(e), e);
     }
