@@ -18,6 +18,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,8 @@ final class CopyLock implements AutoCloseable {
 
   /** A holder that has not renewed its lock for this long is paused or hung, and loses it. */
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(2);
+
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(5);
 
   private final Path path;
   private final FileChannel channel;
@@ -93,6 +97,24 @@ final class CopyLock implements AutoCloseable {
     if (!isHeld()) {
       throw new IOException("another server has taken over " + path);
     }
+  }
+
+  /**
+   * Renews the lock until the result is run. For a download, which has its own timeouts and can
+   * take longer than {@link #MAX_IDLE_TIME}.
+   */
+  Runnable startRenewals() {
+    var end = new CountDownLatch(1);
+    Thread.startVirtualThread(() -> {
+      try {
+        while (!end.await(RENEWAL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+          touchFile(channel);
+        }
+      } catch (IOException | InterruptedException _) {
+        // The lock has been closed.
+      }
+    });
+    return end::countDown;
   }
 
   private boolean isHeld() throws IOException {

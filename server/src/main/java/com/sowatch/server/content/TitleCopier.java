@@ -166,7 +166,7 @@ public final class TitleCopier {
             || !manifest.matchesPiece(
                 piece, FileIo.readFully(file, offset, ByteBuffer.allocate(length)))) {
           checkFreeSpace(partialPath, file, endOffset);
-          FileIo.writeFully(file, offset, ByteBuffer.wrap(fetcher.fetchPiece(piece)));
+          FileIo.writeFully(file, offset, ByteBuffer.wrap(fetchPiece(fetcher, piece, lock)));
         }
         offset += length;
         lock.renewLock();
@@ -187,6 +187,16 @@ public final class TitleCopier {
       file.truncate(0);
       throw new IOException(
           directory + " has less than " + (endOffset + MIN_FREE_BYTES) + " bytes free");
+    }
+  }
+
+  private static byte[] fetchPiece(PieceFetcher fetcher, int piece, CopyLock lock)
+      throws IOException, InterruptedException {
+    Runnable renewalStopper = lock.startRenewals();
+    try {
+      return fetcher.fetchPiece(piece);
+    } finally {
+      renewalStopper.run();
     }
   }
 

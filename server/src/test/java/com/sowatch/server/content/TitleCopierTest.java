@@ -2,6 +2,7 @@ package com.sowatch.server.content;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.Title;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -180,6 +182,28 @@ class TitleCopierTest {
       assertThat(CopyLock.tryAcquire(directory, 7, Instant.now().plusSeconds(600))).isNull();
     }
     assertThat(lockFile).exists();
+  }
+
+  @Test
+  void lockIsRenewedDuringALongDownload() throws Exception {
+    Path lockFile = directory.resolve("7.partial-lock");
+    FileTime idleTime = FileTime.from(Instant.now().minusSeconds(3_600));
+
+    new TitleCopier(directory)
+        .copyTitle(
+            7,
+            manifest,
+            piece -> {
+              if (piece == 0) {
+                Files.setLastModifiedTime(lockFile, idleTime);
+                await()
+                    .atMost(Duration.ofSeconds(60))
+                    .until(() -> Files.getLastModifiedTime(lockFile).compareTo(idleTime) > 0);
+              }
+              return PIECES.get(piece);
+            });
+
+    assertThat(directory.resolve("7.title")).exists();
   }
 
   @Test
