@@ -82,13 +82,18 @@ final class ReplicaPlanner {
         && !view.findFollowerIds(group).isEmpty();
   }
 
-  /** Returns whether a group's leader should now be told its intended members. */
+  /**
+   * Returns whether a group's leader should now be told its intended members. A voter whose replica
+   * does not start counts as a dead one, since only a group that is not changing can replace it.
+   */
   static boolean isChangeDue(ClusterView view, Placement group) {
+    ReplicaStatus leader = view.findLeader(group);
     return group.isChanging()
-        && view.findLeader(group) != null
+        && leader != null
         && !awaitsHandover(view, group)
         && view.reachesJoiningNodes(view.findLeaderId(group), group)
         && group.replicaIds().stream()
+            .filter(id -> !leader.memberIds().contains(id))
             .allMatch(id -> view.findReplica(id, group) != null || !view.isAvailable(id));
   }
 
@@ -170,7 +175,12 @@ final class ReplicaPlanner {
   }
 
   private void startChange(Placement group, List<Integer> keptIds, int targetId) {
-    if (layout.groups().stream().filter(Placement::isChanging).count() < MAX_CHANGE_COUNT) {
+    // A change without a leader copies nothing, and may never end.
+    long runningCount =
+        layout.groups().stream()
+            .filter(other -> other.isChanging() && view.findLeader(other) != null)
+            .count();
+    if (runningCount < MAX_CHANGE_COUNT) {
       List<Integer> newIds = new ArrayList<>(keptIds);
       newIds.add(targetId);
       layout = layout.withGroup(group.startChange(newIds));

@@ -39,6 +39,44 @@ class ReplicaPlannerTest extends ModelCluster {
   }
 
   @Test
+  void changesWithoutALeaderDoNotStopOtherRepairs() {
+    foundCluster(5, 4);
+    List<String> stalledIds = layout.getShards().stream().limit(2).map(Placement::groupId).toList();
+    stalledIds.forEach(id -> layout = layout.withGroup(Placement.foundGroup(id, List.of(2))));
+    deadIds.add(1);
+    ClusterView view = createView();
+    view.reports().remove(2);
+    for (String id : stalledIds) {
+      layout =
+          layout.withGroup(
+              Placement.foundGroup(id, List.of(0, 1, 2)).startChange(List.of(0, 2, 3)));
+    }
+
+    Layout next =
+        new ReplicaPlanner(new ClusterView(layout, view.reports()), Set.of(1, 2)).planLayout();
+
+    assertThat(next.groups())
+        .filteredOn(group -> group.isChanging() && !stalledIds.contains(group.groupId()))
+        .isNotEmpty()
+        .hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void changeDoesNotWaitForAVoterWhoseReplicaCannotStart() {
+    foundCluster(4, 1);
+    String groupId = layout.getShards().getFirst().groupId();
+    layout = layout.withGroup(Placement.foundGroup(groupId, List.of(0, 2, 3)));
+    leaderIds.put(groupId, 0);
+    voterIds.put(groupId, List.of(0, 1, 2));
+    Placement group = Placement.foundGroup(groupId, List.of(0, 1, 2)).startChange(List.of(0, 1, 3));
+
+    var view = new ClusterView(layout.withGroup(group), createView().reports());
+
+    assertThat(view.findReplica(1, group)).isNull();
+    assertThat(ReplicaPlanner.isChangeDue(view, group)).isTrue();
+  }
+
+  @Test
   void rebuildLeavesTargetWhoseDiskFails() {
     foundCluster(5, 1);
     deadIds.add(2);
