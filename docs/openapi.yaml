@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Sowatch tracker
-  version: 0.4.0
+  version: 0.5.0
   description: >
     The admin API, and the exchange over HTTPS. Any tracker answers any request.
     `x-access` is the least role that an operation needs: public, service (a web gateway), account, server, or by default operator.

@@ -7,7 +7,7 @@
   <parent>
     <groupId>com.sowatch</groupId>
     <artifactId>sowatch-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>sowatch-protocol</artifactId>
