@@ -38,7 +38,7 @@ Map history is copied as the peer's own files. The former repair fetched a snaps
 | Replace a disk | 130 |
 | Add a tracker, and remove a running one | 164 |
 
-The processors were the limit, at about 3 ms a file on both sides together.
+The processors were the limit, at about 3 ms a file on both sides together. With 1,000 titles, the same test fails on 92c502a9: 916 trees and 103 of 111 map versions lack a copy.
 
 ## Costs
 
