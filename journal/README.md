@@ -65,6 +65,10 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The control plane](control-plane.md)
 - [Founding a cluster explicitly](explicit-founding.md)
 - [Requiring the write headers](write-headers.md)
+- [One rule for the files outside the log](file-copies.md)
+- [One budget for a tracker's heap](heap-budget.md)
+- [What cannot be reported or imported after lost writes](lost-writes-limits.md)
+- [What a tracker may do with a stored layout](stored-layouts.md)
 
 ## Viewers and servers
 
@@ -86,6 +90,9 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A server's memory, its scans, and threads that die](content-directory.md)
 - [The SDK on Java 17 without JVM options](sdk-java-17.md)
 - [Review of the source and viewer logic](protocol-review.md)
+- [Which requests of a player go through Sowatch](browser-routing.md)
+- [Resolving an origin's references as players do](player-urls.md)
+- [Every read gets a transfer](read-admission.md)
 
 ## Interfaces and operation
 
@@ -110,6 +117,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Prefix-to-ASN tables, and ALTO clients](map-import.md)
 - [Packages of the core, and the lab as a separate archive](structure.md)
 - [Reading the manual as a newcomer](manual-review.md)
+- [Revocations on the paths of withdrawals](revocation-paths.md)
+- [Origins in the signed record](signed-origins.md)
 
 ## Measurement
 
@@ -159,13 +168,33 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Testing a launch by the docs](testing-launch.md)
 - [Testing the inputs of a launch](testing-inputs.md)
 - [Testing the browser package](testing-browsers.md)
+- [A model test of the shard](shard-model-test.md)
+- [Testing the clients and connectors for 0.5](testing-clients-0.5.md)
+- [Testing the tracker's core, replication and storage](testing-core-0.5.md)
+- [Testing the operator's tools](testing-operations-0.5.md)
 
 ## Bugs
 
 ### Open
 
-- [truncated-backup: `cluster init --from` confirms a restore that dropped manifests](bugs/truncated-backup.md)
-- [published-page: `publish URL` confirms a sign-in page as the film](bugs/published-page.md)
+- [browser-redirects: a page follows an origin's redirect to any host](bugs/browser-redirects.md)
+- [bypass-mixes-encodes: a page gets a new encode's segments under the old playlist](bugs/bypass-mixes-encodes.md)
+- [damaged-identity: a tracker does not start if both of its identity files are damaged](bugs/damaged-identity.md)
+- [emptied-shard: a shard whose three trackers return from a lost history is emptied](bugs/emptied-shard.md)
+- [forced-recovery-loss: `node recover` loses what only the lost trackers had](bugs/forced-recovery-loss.md)
+- [leftover-writes: trackers that still run after a restore acknowledge writes that are then dropped](bugs/leftover-writes.md)
+- [lost-policy: a restore or a rollback loses writes to the policy and the maps, and turns peers on](bugs/lost-policy.md)
+- [lost-undo: a restore revoked a user again, silently](bugs/lost-undo.md)
+- [memory-rollback: a rollback of trackers with their memory lets a lost request overwrite later writes](bugs/memory-rollback.md)
+- [repair-needs-second-copy: a server that has filled its disk never replaces a damaged title](bugs/repair-needs-second-copy.md)
+- [reserved-seed: a seed joins a leftover tracker during `cluster init`](bugs/reserved-seed.md)
+- [returned-revocation: a returning server revokes a user again after an acknowledged undo](bugs/returned-revocation.md)
+- [reused-id-holdings: a peer is listed for content that it lacks](bugs/reused-id-holdings.md)
+- [small-origin-files: one subtitle segment costs hundreds of requests to the origin](bugs/small-origin-files.md)
+- [stored-query: a published URL's query reaches backups, viewers and an error message](bugs/stored-query.md)
+- [subject-hash: peer ids link a user's devices, and confirm a guessed `sub`](bugs/subject-hash.md)
+- [uncopied-write: a write that only the trackers have is lost with all their disks](bugs/uncopied-write.md)
+- [unknown-follower: a follower that the control group has never heard is not named](bugs/unknown-follower.md)
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
 - [browser-return: browsers that regain the trackers at the same moment exceed the send rate](bugs/browser-return.md)
 - [outage-return: after a long outage of all trackers, viewers return to peers about 10 s too late for the gate](bugs/outage-return.md)
@@ -185,9 +214,143 @@ One file for each design decision: the problem, every option with its numbers, a
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
+- [tracker-clock: a tracker whose clock is ahead refuses every viewer and reports ready](bugs/tracker-clock.md)
+- [core-1: holdings reports put every tracker in an OutOfMemoryError restart loop](bugs/core-1.md)
+- [forked-log: a returning replica keeps the log of a lost history](bugs/forked-log.md)
+- [K8: a restore can give lower routing and map versions than clients hold](bugs/K8.md)
+- [K19: viewers without a lease banned any peer](bugs/K19.md)
+- [pass-reuse: a pass opens another title that has reused its id](bugs/pass-reuse.md)
 
 ### Fixed
 
+- [accepted-typos: commands succeed on an operator's mistake](bugs/accepted-typos.md)
+- [access-token-type: tokens of the type `application/at+jwt` were rejected](bugs/access-token-type.md)
+- [active-without-playback: the player page says "Sowatch is active" beside a frozen video](bugs/active-without-playback.md)
+- [adopted-discarded-file: the file that an import or a discard keeps is deleted 30 s later](bugs/adopted-discarded-file.md)
+- [backup-no-failover: one tracker's full or failed disk fails every backup](bugs/backup-no-failover.md)
+- [backup-upstream-secret: `backup` says that a file with credentials has no keys](bugs/backup-upstream-secret.md)
+- [blocked-seek: a seek waited for the rest of another channel's piece](bugs/blocked-seek.md)
+- [cached-corrupt-response: a page reads a rejected response from its HTTP cache again and again](bugs/cached-corrupt-response.md)
+- [cached-withdrawal: a browser keeps a 410 after `--undo`](bugs/cached-withdrawal.md)
+- [copy-lock-livelock: servers that share a directory restart each other's copy](bugs/copy-lock-livelock.md)
+- [corrupt-origin-wins-search: a changed origin keeps a viewer from its intact mirror](bugs/corrupt-origin-wins-search.md)
+- [dead-jwks-connection: one silent connection looked like an outage of the identity provider](bugs/dead-jwks-connection.md)
+- [dead-origin-connections: after a change of network, playback waits for each dead connection to the origin in turn](bugs/dead-origin-connections.md)
+- [dead-server-connection: a title failed to open after a change of network](bugs/dead-server-connection.md)
+- [deleted-title-bypass: a page with `url` plays a deleted title from the CDN](bugs/deleted-title-bypass.md)
+- [deposed-confirmation: a control leader without a quorum keeps confirming its catalogue](bugs/deposed-confirmation.md)
+- [discarded-as-media: a damaged `.discarded` file is published as video](bugs/discarded-as-media.md)
+- [diverged-manifests: `diverged-ID` lacks the manifests of titles on origins](bugs/diverged-manifests.md)
+- [dormant-blocks-joins: idle shards refused every viewer after a zone's loss](bugs/dormant-blocks-joins.md)
+- [dormant-relay-lost: a new leader wakes no dormant peer for a relayed path](bugs/dormant-relay-lost.md)
+- [doubling-refuses-joins: `shard grow` closed a filling shard to viewers](bugs/doubling-refuses-joins.md)
+- [dropped-origin-signatures: a renewal drops valid signatures](bugs/dropped-origin-signatures.md)
+- [early-import-end: an import ends while followers are still reporting](bugs/early-import-end.md)
+- [echoed-private-query: a private query reaches viewers and backups through the playlists](bugs/echoed-private-query.md)
+- [endpoint-count-lost: an endpoint with one slot got two leases after a failover](bugs/endpoint-count-lost.md)
+- [entry-playlist-query: a rendition that is named by the master playlist's path and a query is dropped](bugs/entry-playlist-query.md)
+- [eviction-abort-error: a page gets an uncaught error when its storage is cleared](bugs/eviction-abort-error.md)
+- [expired-token-revocation: an expired token hid a revocation](bugs/expired-token-revocation.md)
+- [foreign-follower-id: one server could confirm a withdrawal for another](bugs/foreign-follower-id.md)
+- [full-disk-start: the first start on a full disk exits](bugs/full-disk-start.md)
+- [hung-cache-write: a hung disk halved the playback rate](bugs/hung-cache-write.md)
+- [import-drops-origins: an import adopts a title without its origins](bugs/import-drops-origins.md)
+- [init-ignores-timeout: `cluster init --timeout 10` waits for 30 minutes](bugs/init-ignores-timeout.md)
+- [jwks-refetch-rate: one user's tokens could open the outage grace for everyone](bugs/jwks-refetch-rate.md)
+- [large-token: a token with 600 titles got 431](bugs/large-token.md)
+- [legacy-follower-conflict: a follower of dc6fd203 makes an import drop a title](bugs/legacy-follower-conflict.md)
+- [legacy-undo-conflict: an import refuses the lost undo of a withdrawal from before the upgrade](bugs/legacy-undo-conflict.md)
+- [login-hides-withdrawal: a page with an expired token plays a withdrawn title](bugs/login-hides-withdrawal.md)
+- [lost-history-maps: a tracker without a leader can take maps of a lost history](bugs/lost-history-maps.md)
+- [lost-map-history: replacing disks in turn loses every earlier map version](bugs/lost-map-history.md)
+- [lost-move: a restore reverts a move to another origin, and nothing reports it](bugs/lost-move.md)
+- [manifest-responses-heap: one viewer's requests for manifests end a server](bugs/manifest-responses-heap.md)
+- [masked-withdrawal-alert: one cut-off tracker silenced the alert for an unconfirmed withdrawal](bugs/masked-withdrawal-alert.md)
+- [metadata-full-disk: one tracker's full disk fails every `publish URL`](bugs/metadata-full-disk.md)
+- [metadata-no-failover: one tracker's failed disk stops titles on origins](bugs/metadata-no-failover.md)
+- [missed-growth: a tracker that was down during `shard grow` refuses the cluster's shard count](bugs/missed-growth.md)
+- [missing-segment-hang: one missing segment on an origin stalls a page for good](bugs/missing-segment-hang.md)
+- [moved-subject-key: undoing one revocation released another revoked user](bugs/moved-subject-key.md)
+- [nested-absolute-reference: an absolute reference below a `BaseURL` names other segments](bugs/nested-absolute-reference.md)
+- [ninth-reporter: followers that had a lost deletion were named as lacking it](bugs/ninth-reporter.md)
+- [no-path-exclusion: one viewer kept a healthy peer out of all lists](bugs/no-path-exclusion.md)
+- [omitted-leases: `status` leaves a slow tracker's leases out of its sum](bugs/omitted-leases.md)
+- [origin-connection-limit: a viewer stalls on an origin that limits concurrent requests](bugs/origin-connection-limit.md)
+- [origin-fault-limit: faults of mirrored titles hide a title without any source](bugs/origin-fault-limit.md)
+- [origin-hides-servers: descriptors omit the healthy server of a title with an origin](bugs/origin-hides-servers.md)
+- [origin-starves-copies: an unreachable origin stops a server's other copies](bugs/origin-starves-copies.md)
+- [orphaned-cache: a new peer id left cache files uncounted](bugs/orphaned-cache.md)
+- [overridden-loader: with hls.js's `cmcd`, no byte is verified and a withdrawn title plays](bugs/overridden-loader.md)
+- [overwritten-file: a server uploads another title's bytes until its next scan](bugs/overwritten-file.md)
+- [placeholder-with-query: Shaka with CMCD fails without `url`](bugs/placeholder-with-query.md)
+- [playlist-number-formats: playlists that players accept are refused for a number's form](bugs/playlist-number-formats.md)
+- [plus-for-space: an S3 URL with `+` for a space gets 404](bugs/plus-for-space.md)
+- [poll-responses-heap: one revocation exhausted the heap with 3,000 servers](bugs/poll-responses-heap.md)
+- [readable-cache: other local users could read cached titles' keys](bugs/readable-cache.md)
+- [recovery-on-removed-tracker: `node recover` on a removed tracker discards the real survivor's data](bugs/recovery-on-removed-tracker.md)
+- [redirected-playlist-files: a redirected playlist is published with an earlier version's segments](bugs/redirected-playlist-files.md)
+- [relay-allowance-reset: reconnecting restores a relay's allowances](bugs/relay-allowance-reset.md)
+- [relay-quota: a relay forwards several times its upload quota](bugs/relay-quota.md)
+- [relay-shared-endpoint: one list request deposed every leader of a shard](bugs/relay-shared-endpoint.md)
+- [relay-slots-lowered: a lower relay_slot_count never bound](bugs/relay-slots-lowered.md)
+- [relay-suspension-lost: a change of leader ended a relay's suspension](bugs/relay-suspension-lost.md)
+- [relay-window-offset: a relay's window missed its source's after one late heartbeat](bugs/relay-window-offset.md)
+- [reload-changes-profile: reloading a second tab changes its peer id and cache](bugs/reload-changes-profile.md)
+- [removal-loses-manifests: replacing the trackers loses the manifests of titles on origins](bugs/removal-loses-manifests.md)
+- [removed-tracker-locates: a removed tracker says that titles have no server](bugs/removed-tracker-locates.md)
+- [repeated-removal-404: a repeated removal from a policy set is refused although it took effect](bugs/repeated-removal-404.md)
+- [replaced-host-supersedes: a replaced host that boots quarantines its replacement's replicas](bugs/replaced-host-supersedes.md)
+- [replayed-split: a repeated split overwrites a later one after a replacement](bugs/replayed-split.md)
+- [restarted-reads: repeated reads with a short timeout never left a silent server](bugs/restarted-reads.md)
+- [restored-block-hashes: a restore silently drops the block hashes of titles on origins](bugs/restored-block-hashes.md)
+- [retained-map-versions: fifteen cost patches exhausted the heap](bugs/retained-map-versions.md)
+- [retention-by-name: after a wrong clock, each backup deletes the previous one](bugs/retention-by-name.md)
+- [reused-player: the next title in the same player plays the first one again](bugs/reused-player.md)
+- [reused-push-id: a map push with old headers and another body has no effect](bugs/reused-push-id.md)
+- [revocation-fallback: revocations had one path, and withdrawals four](bugs/revocation-fallback.md)
+- [revocation-outlasts-undo: a viewer without trackers stayed refused after an undo](bugs/revocation-outlasts-undo.md)
+- [revoked-user-tickets: a server honored a revoked user's tickets](bugs/revoked-user-tickets.md)
+- [server-only-withdrawal: a page that reaches only a server plays a withdrawn title from its cache](bugs/server-only-withdrawal.md)
+- [session-after-pagehide: following a link gives the next page another peer id and cache](bugs/session-after-pagehide.md)
+- [shaka-key-request: Shaka cannot play AES-128 titles without `url`](bugs/shaka-key-request.md)
+- [shared-follower-id: one account service confirmed for another with its host name](bugs/shared-follower-id.md)
+- [silent-origin: an origin that drops packets is never reported](bugs/silent-origin.md)
+- [slow-segment-server: an HLS viewer stayed on a server below its bitrate](bugs/slow-segment-server.md)
+- [stale-grant-resumes-playback: a stale grant overrules a current tracker's refusal](bugs/stale-grant-resumes-playback.md)
+- [stale-member-list: a removed tracker makes servers and account services forget the cluster](bugs/stale-member-list.md)
+- [stale-origins: a returning tracker sets descriptors back to a retired origin](bugs/stale-origins.md)
+- [stalled-move-limit: two groups without a quorum stop the repair of all others](bugs/stalled-move-limit.md)
+- [starved-playback: reads of one rendition kept another from any transfer](bugs/starved-playback.md)
+- [sticky-origin-refusal: one past 403 from an origin disables the fallback](bugs/sticky-origin-refusal.md)
+- [stored-content-encoding: `Content-Encoding: aws-chunked` is taken for a compression](bugs/stored-content-encoding.md)
+- [stored-upstream-url: after an upgrade, `map show` prints the token in an ALTO server's URL](bugs/stored-upstream-url.md)
+- [subdirectory-url: `url` in `hls/` or `dash/` gives the wrong playlist, or unverified segments](bugs/subdirectory-url.md)
+- [symmetric-pair-lost: a new leader lists the failed pairs of a holder behind a symmetric NAT](bugs/symmetric-pair-lost.md)
+- [throttled-publish: a title cannot be published from an origin with a rate limit](bugs/throttled-publish.md)
+- [ticket-reveals-cache: one ticket lists a peer's viewing history](bugs/ticket-reveals-cache.md)
+- [title-count-heap: a large catalogue ended every tracker for good](bugs/title-count-heap.md)
+- [title-id-probing: a join cost ten times the CPU after many deletions or a restore](bugs/title-id-probing.md)
+- [token-drops-query: a title whose query selects its file never plays with `origin_signing`](bugs/token-drops-query.md)
+- [token-thumbprint: tokens with `x5t#S256` were rejected](bugs/token-thumbprint.md)
+- [tree-holders-down: after a zone's loss, some titles cannot be published](bugs/tree-holders-down.md)
+- [truncated-playlist: `publish` confirms half of a playlist as the whole title](bugs/truncated-playlist.md)
+- [unawaited-block-hashes: replacing disks in turn loses block hashes](bugs/unawaited-block-hashes.md)
+- [uncounted-pieces: some cached pieces had no event](bugs/uncounted-pieces.md)
+- [underscore-host: an origin with an underscore in its name is refused](bugs/underscore-host.md)
+- [undo-serves-predecessor: after a withdrawal, a replacement and an undo, viewers get the old edition](bugs/undo-serves-predecessor.md)
+- [unescaped-url-characters: URLs and redirects that browsers follow are refused](bugs/unescaped-url-characters.md)
+- [unknown-key-method: keys of `AES-256` or `SAMPLE-AES-CENC` are refused](bugs/unknown-key-method.md)
+- [unlisted-withdrawal: `title list` shows a title as available that followers have withdrawn](bugs/unlisted-withdrawal.md)
+- [unreported-origin-fault: browsers never report a faulty origin](bugs/unreported-origin-fault.md)
+- [unsigned-origin-check: one 503 makes a healthy origin faulty for good](bugs/unsigned-origin-check.md)
+- [unstarted-voter: a move beside a replica that cannot start never ends, and prevents its repair](bugs/unstarted-voter.md)
+- [unstored-confirmation: a follower confirmed a withdrawal that it had not stored](bugs/unstored-confirmation.md)
+- [unsupported-jwk: an unparsable key or an empty JWKS kept removed keys valid](bugs/unsupported-jwk.md)
+- [unverified-origin-successor: the only playable edition is deleted for a successor on a faulty origin](bugs/unverified-origin-successor.md)
+- [variantless-master: a master playlist without a variant gets a parser's error](bugs/variantless-master.md)
+- [withdrawn-name-leak: a request without a login learned the names of withdrawn titles](bugs/withdrawn-name-leak.md)
+- [truncated-backup: `cluster init --from` confirms a restore that dropped manifests](bugs/truncated-backup.md)
+- [published-page: `publish URL` confirms a sign-in page as the film](bugs/published-page.md)
 - [slow-commit-retries: after slow commits, viewers take over 3 s to find a successor](bugs/slow-commit-retries.md)
 - [launch-inputs: small misreadings of the launch's files and settings](bugs/launch-inputs.md)
 - [restarted-snapshot: a slow follower's snapshot downloads never finish under overload](bugs/restarted-snapshot.md)
@@ -207,7 +370,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [late-reply: a leader's late reply sent the next heartbeats to its successor](bugs/late-reply.md)
 - [cold-restart: a rolling restart gave load to trackers that had not compiled their code](bugs/cold-restart.md)
 - [partial-outage: a tracker keeps a shard whose port or replies are blocked](bugs/partial-outage.md)
-- [tracker-clock: a tracker whose clock is ahead refuses every viewer and reports ready](bugs/tracker-clock.md)
 - [access-1: a server whose content directory is gone stays listed and ready](bugs/access-1.md)
 - [access-2: a server that listens on a wildcard copies from another ISP](bugs/access-2.md)
 - [access-3: a server with another ring's access keys reports ready](bugs/access-3.md)
@@ -298,7 +460,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [control-8: added shards wait for a dead founder](bugs/control-8.md)
 - [control-9: rebuilds wait for a tracker with a full disk](bugs/control-9.md)
 - [control-12: a tracker whose disk hangs stays a ready voter](bugs/control-12.md)
-- [core-1: holdings reports put every tracker in an OutOfMemoryError restart loop](bugs/core-1.md)
 - [core-2: NO_SOURCE beside a server with idle slots](bugs/core-2.md)
 - [core-3: random loss made idle trackers refuse joins and pace viewers](bugs/core-3.md)
 - [core-4: twelve viewers' false retries caused false overload](bugs/core-4.md)
@@ -353,7 +514,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [fork-3: a deletion before a merge leaves a renumbered title's other id](bugs/fork-3.md)
 - [fork-4: the removal of an emptied founder keeps two foundings apart](bugs/fork-4.md)
 - [fork-5: a merge leaves a pinned split on a replaced id](bugs/fork-5.md)
-- [forked-log: a returning replica keeps the log of a lost history](bugs/forked-log.md)
 - [slow-pre-vote: no new leader while the surviving disks are slow](bugs/slow-pre-vote.md)
 - [old-fork: a fork of the control table is not detected after 16 terms](bugs/old-fork.md)
 - [first-revocation-poll: a new account service granted a revoked subject](bugs/first-revocation-poll.md)
@@ -394,14 +554,12 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K3: a forced recovery replaces a newer copy, and a sole survivor's old disk leads](bugs/K3.md)
 - [K5: unexplained violations in runs with a lagging generator](bugs/K5.md)
 - [K7: rolled-back or empty trackers can reuse a title id](bugs/K7.md)
-- [K8: a restore can give lower routing and map versions than clients hold](bugs/K8.md)
 - [K9: a running viewer kept its cache and map version under a new peer id](bugs/K9.md)
 - [K10: late accusers did not ban a corrupt peer](bugs/K10.md)
 - [K11: a stall made the viewer count later pieces as late](bugs/K11.md)
 - [K14: a tracker of release 0.1 throws on newer kinds of shard record](bugs/K14.md)
 - [K16: a QUIC transfer could wait without end](bugs/K16.md)
 - [K17: a stalled log read quarantines a leader, and a damaged `identity` stops a start](bugs/K17.md)
-- [K19: viewers without a lease banned any peer](bugs/K19.md)
 - [K20: a stranger behind the same NAT chooses where a viewer sends handshakes](bugs/K20.md)
 - [K21: the account service has more power than it needs](bugs/K21.md)
 - [K23: one client address could take a listener's connections or a server's slots](bugs/K23.md)
@@ -512,7 +670,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [pace-2: slow start on a long path counted as starvation](bugs/pace-2.md)
 - [pace-3: a player that measures from the first byte overestimated a slow downlink](bugs/pace-3.md)
 - [pace-4: without trackers, readers of small pieces stayed on one slot](bugs/pace-4.md)
-- [pass-reuse: a pass opens another title that has reused its id](bugs/pass-reuse.md)
 - [paths-2: on a downlink below the bitrate, comparisons discarded healthy peers](bugs/paths-2.md)
 - [paths-3: a longer route with jitter stopped uploads without a bound](bugs/paths-3.md)
 - [paths-4: a viewer floods its tracker when the only server is dead](bugs/paths-4.md)
