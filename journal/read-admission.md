@@ -17,6 +17,8 @@ Only the last was built.
 A turn lasts 4 s and at least one block. The job that has queued longest takes the next one; in the order of the reads, two groups of eight would alternate and starve a third.
 Titles without block hashes stay first come, first served: a piece is of no use before its end, so sharing the link would delay every reader.
 
+Readers in one piece share its job, and the latest one used to keep it to the piece's end. Now the one that has waited longest takes it over after 2 to 4 s, unless the link's estimate says that the job ends within 1 s (`ViewerBlockTest.laterReaderInThePieceDoesNotStarveAnEarlierOne`).
+
 ## Result
 Real processes on shaped loopback, one run each.
 

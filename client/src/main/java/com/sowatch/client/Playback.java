@@ -104,9 +104,10 @@ final class Playback implements BlockCache.Host {
   /** Returns when to poll next at the latest. */
   long pollAgent(long nowMs) {
     reads.renewWaits(nowMs);
+    long checkMs = reads.announceOverdueReads(nowMs);
     long nextMs = agent.poll(nowMs);
     storeCompletePieces();
-    return reads.renewWaits(nowMs) ? agent.poll(nowMs) : nextMs;
+    return Math.min(checkMs, reads.renewWaits(nowMs) ? agent.poll(nowMs) : nextMs);
   }
 
   /** Caches the complete pieces that no transfer will: those of cancelled ones, and early ones. */

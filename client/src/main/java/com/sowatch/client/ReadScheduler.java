@@ -9,8 +9,10 @@ import com.sowatch.protocol.Track;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,9 @@ final class ReadScheduler implements MemoryCache {
   private static final int MAX_UNSTORED_BYTES = 32_000_000;
 
   private static final int MAX_UNSTORED_PIECE_COUNT = 1_024;
+
+  /** The readers of one piece share its job. One that has waited this long may take it over. */
+  private static final int TAKEOVER_INTERVAL_MS = 2_000;
 
   /**
    * A request that had to wait. Once served, it still stands for its reader's need of the following
@@ -45,6 +50,11 @@ final class ReadScheduler implements MemoryCache {
   private final RecentPieces unstoredPieces;
   private final BlockCache blocks;
   private final List<Read> reads = new ArrayList<>();
+
+  /** The reads that were waiting at the latest {@link #announceOverdueReads}. */
+  private List<Read> checkedReads = List.of();
+
+  private long nextCheckMs = Long.MIN_VALUE;
   private boolean isFollowingReaders;
   private boolean isDiskFailing;
 
@@ -158,6 +168,28 @@ final class ReadScheduler implements MemoryCache {
       }
     }
     return hasRenewed;
+  }
+
+  /**
+   * Gives each shared piece's job to its longest-waiting read, which a later reader may have left
+   * behind. Returns when to call it again.
+   */
+  long announceOverdueReads(long nowMs) {
+    if (nowMs >= nextCheckMs) {
+      nextCheckMs = nowMs + TAKEOVER_INTERVAL_MS;
+      Set<Integer> pieces = new HashSet<>();
+      for (Read read : checkedReads) {
+        int piece = getPiece(read);
+        if (isFollowingReaders
+            && read.isWaiting()
+            && pieces.add(piece)
+            && reads.stream().filter(other -> getPiece(other) == piece).count() > 1) {
+          announceRead(read, nowMs);
+        }
+      }
+      checkedReads = reads.stream().filter(Read::isWaiting).toList();
+    }
+    return reads.size() > 1 ? nextCheckMs : Long.MAX_VALUE;
   }
 
   /** Call after a request has been cancelled. */

@@ -51,6 +51,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +74,8 @@ class ViewerBlockTest extends ViewerFixture {
     LATE_RECORDS,
     /** It sends the first four blocks of a request. */
     STALLED_PIECES,
+    /** It sends two blocks a second. */
+    SLOW_PIECES,
     /** The third block of each piece. */
     CORRUPT_BLOCK
   }
@@ -178,6 +181,26 @@ class ViewerBlockTest extends ViewerFixture {
     diskRelease.complete(true);
 
     await().until(() -> viewer.getStatistics().pieceCount() == 2);
+  }
+
+  @Test
+  void laterReaderInThePieceDoesNotStarveAnEarlierOne() throws Exception {
+    fault = Fault.SLOW_PIECES;
+    OpenTitle title = startViewer().openTitle("title");
+    // The viewer measures its link by this read.
+    Channels.newInputStream(title.getFiles().openFile("10.ts", 3 * BLOCK_BYTES))
+        .readNBytes(3 * BLOCK_BYTES);
+    await().until(() -> transfers.stream().anyMatch(each -> each.outcome() == Outcome.VERIFIED));
+    transfers.clear();
+    var earlier = Channels.newInputStream(title.openChannel());
+    assertThat(earlier.readNBytes(1)).containsExactly(content[0]);
+    var rest = createExecutor().submit(() -> earlier.readNBytes(4 * BLOCK_BYTES));
+    Thread.sleep(100);
+
+    title.openChannel().position(1_100_000).read(ByteBuffer.allocate(1));
+
+    assertThat(rest.get()).isEqualTo(Arrays.copyOfRange(content, 1, 1 + 4 * BLOCK_BYTES));
+    assertThat(transfers).noneMatch(transfer -> transfer.outcome() == Outcome.VERIFIED);
   }
 
   @Test
@@ -395,6 +418,16 @@ class ViewerBlockTest extends ViewerFixture {
     boolean isStalled = !isTree && currentFault == Fault.STALLED_PIECES;
     sentPieceBytes.addAndGet(isTree ? 0 : length);
     call.sendResponseHeaders(range.status(), length);
+    if (!isTree && currentFault == Fault.SLOW_PIECES) {
+      for (int offset = 0; offset < length; offset += BLOCK_BYTES) {
+        call.getResponseBody()
+            .write(bytes, (int) range.offset() + offset, Math.min(BLOCK_BYTES, length - offset));
+        call.getResponseBody().flush();
+        LockSupport.parkNanos(500_000_000);
+      }
+      call.close();
+      return;
+    }
     call.getResponseBody().write(bytes, (int) range.offset(), isStalled ? 4 * BLOCK_BYTES : length);
     call.getResponseBody().flush();
     if (!isStalled) {
