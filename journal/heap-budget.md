@@ -34,6 +34,6 @@ The table's factors come from its structures, and were not measured with a histo
 - The tracker that takes a write checks it against its own heap, so all need the same. A restore is not refused.
 - A map's size is checked once it has been parsed, which takes up to 400 MB at the limit of PIDs.
 - Readers may always hold two versions and decode two more. If a version exceeds 1/14 of the heap, as with 6,000 PIDs and feeds in 2 GiB, slow readers during a change can exceed the maps' share.
-- A larger map shrinks the shards' share at once, but their state only within minutes.
+- A larger map shrinks the shards' share at once, but their state only within minutes, in which [viewers may still add a fifth](bugs/share-cut-refuses-joins.md).
 - Servers' sets of titles, about 17 MB in each replica for 3,000 servers and 40,000 titles, come out of the shards' room for garbage.
 - Request bodies, manifests being sent, and responses below 64 KiB are bounded only by the number of connections.

@@ -25,6 +25,9 @@ In the logs, most of the rest follows the leader's death: sources return to its 
 
 **Fixed: a burst was reported after its first piece.** A viewer fetches up to three pieces in a row, and sent its heartbeat when the first ended. It now waits for the last. In the simulated cluster, a follower that joins 0.1 to 5 s behind a free viewer gets 9 of 10 pieces from it. Delivery costs were not measured again.
 
+**Fixed: a server that was given for lack of time was kept.** A search leaves peers out for an urgent piece, and before they have reached a new leader. A viewer that then gets a server now polls, and fetches only 2 s ahead from it.
+This adds exchanges during a new leader's warm-up, which were not measured at scale. `ShardHintTest` has both cases.
+
 **Open: a follower that is already on a server stays there,** as in the demo after its corrupt peer. A second attempt gave the viewer ahead a lead of 60 s, and the follower one of 2 s. It passed the expected failure below, but did not help the demo, where later joiners took the leader's slots first. It was removed.
 
 | The demo with its first timing, two at once on three cores | Peers' share |

@@ -15,6 +15,6 @@ Found by a model testing the limits. A shard had as many dormant peers as it adm
 | Admit fewer dormant peers | It costs cached titles all the time, and a larger cut brings the bug back |
 | Refuse every dormant peer above the threshold | All return within 270 s, before the first expires, so all would be lost |
 
-**Cost.** For up to about 10 minutes, a shard's counted state can be 90% of its share. A new leader forgets whom its predecessor has evicted, and chooses again.
+**Cost.** For up to about 10 minutes, a shard's counted state can be 90% of its share, or [more after a larger cut](share-cut-refuses-joins.md). A new leader forgets whom its predecessor has evicted, and chooses again.
 
 **Tests.** `ShardCapacityTest.smallerShareEvictsDormantPeersAndAdmitsViewersAtOnce` and `core/zone_loss_refuses_joins`.

@@ -45,12 +45,24 @@ public record ShardCapacity(long heapBytes, boolean hasMovedRecords) {
   }
 
   /**
-   * Returns how much state viewers may add in place of state that will expire: that of dormant
-   * peers, or of moved titles. It comes from the room for garbage, and is needed when the share has
-   * shrunk.
+   * Returns the part of an earlier share that {@code stateBytes} still needs, and at least this
+   * share. A share can shrink at once, but state only as it expires. See
+   * journal/bugs/share-cut-refuses-joins.md.
+   *
+   * @param previousBytes the previous result, which only a larger share raises
    */
-  public long computeBorrowedBytes(long dormantBytes) {
-    return hasMovedRecords ? heapBytes / 4 : Math.min(dormantBytes, heapBytes / 5);
+  public long computeFormerHeapBytes(long previousBytes, long stateBytes) {
+    return Math.max(heapBytes, Math.min(previousBytes, stateBytes / 3 * 4));
+  }
+
+  /**
+   * Returns how much state viewers may add in place of state that will expire: that of dormant
+   * peers, or of moved titles. It comes from the room for garbage, and from {@code formerHeapBytes}
+   * if the share has shrunk.
+   */
+  public long computeBorrowedBytes(long dormantBytes, long formerHeapBytes) {
+    long maxBytes = formerHeapBytes / 5 + (formerHeapBytes - heapBytes) / 3 * 2;
+    return Math.max(Math.min(dormantBytes, maxBytes), hasMovedRecords ? heapBytes / 4 : 0);
   }
 
   public long getMaxLeaseCount() {

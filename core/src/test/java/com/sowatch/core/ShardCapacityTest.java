@@ -186,6 +186,52 @@ class ShardCapacityTest {
         .isLessThan(evicted.size() / 5);
   }
 
+  /** A large map, or the upgrade to a release that counts it, can leave a third of the share. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thirdOfTheShareAdmitsViewersAndTheirHoldingsAtOnce(boolean hasNewLeader) {
+    fillWithDormantPeers(new ShardCapacity(9 << 20));
+    if (hasNewLeader) {
+      fixture.electLeader();
+    }
+
+    fixture.shard.setCapacity(new ShardCapacity(3 << 20));
+
+    long serverId = fixture.addServer(0, 1).peerId;
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.slotCount = 1;
+    viewer.update =
+        new HoldingsUpdate(0, 1, true, List.of(new Holding(ShardFixture.TITLE, createRanges(1))));
+    Reply reply = viewer.requestList(Purpose.JOIN, 50);
+    assertThat(reply.refusal()).isNull();
+    assertThat(ScriptedClient.getSourceIds(reply)).containsExactly(serverId);
+    assertThat(reply.acknowledgement().holdingsSequence()).isOne();
+  }
+
+  @Test
+  void stateAboveASmallerShareIsBoundedAndEndsWithTheDormantPeers() {
+    fillWithDormantPeers(new ShardCapacity(9 << 20));
+    fixture.addServer(0, 1);
+
+    fixture.shard.setCapacity(new ShardCapacity(3 << 20));
+
+    // The dormant peers have 47.5% of 9 MiB, and viewers may add a fifth of that.
+    assertThat(countAdmittedViewers() * ShardCapacity.MEMBER_BYTES).isBetween(400 << 10, 880 << 10);
+    fixture.advanceTime(400_000);
+    assertThat(countAdmittedViewers() * ShardCapacity.MEMBER_BYTES).isBetween(1 << 20, 2 << 20);
+  }
+
+  @Test
+  void newLeaderAdmitsViewersBeforeItHasLoadedTheDormantPeers() {
+    fillWithDormantPeers(new ShardCapacity(3 << 20));
+    fixture.electLeader();
+
+    fixture.shard.setCapacity(new ShardCapacity(2 << 20));
+
+    fixture.addServer(0, 1);
+    assertThat(fixture.addViewer(0).requestList(Purpose.JOIN, 5).refusal()).isNull();
+  }
+
   @Test
   void doublingAdmitsViewersToAShardThatOtherViewersFillTo60Percent() {
     var divider = new HeapDivider();
@@ -278,6 +324,25 @@ class ShardCapacityTest {
     fixture.advanceTime(1_000);
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8L << 20);
+  }
+
+  private void fillWithDormantPeers(ShardCapacity capacity) {
+    fixture.shard.setCapacity(capacity);
+    boolean isAdmitted = true;
+    while (isAdmitted) {
+      isAdmitted = fixture.shard.hasMember(addDormantPeer().peerId);
+    }
+  }
+
+  /** Sends joins of new viewers until the shard refuses to register one. */
+  private int countAdmittedViewers() {
+    for (int viewerCount = 0; ; viewerCount++) {
+      ScriptedClient viewer = fixture.addViewer(0);
+      viewer.requestList(Purpose.JOIN, 5);
+      if (!fixture.shard.hasMember(viewer.peerId)) {
+        return viewerCount;
+      }
+    }
   }
 
   private ScriptedClient addDormantPeer() {

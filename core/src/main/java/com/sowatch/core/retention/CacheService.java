@@ -170,6 +170,11 @@ public final class CacheService {
     return dormantBudget.getTotalBytes();
   }
 
+  /** Returns whether {@link #getDormantBytes} still lacks some inherited peers. */
+  public boolean isLoadingDormantPeers() {
+    return records.hasInheritedPeers();
+  }
+
   /** Returns whether the exchange of a member that wants to stay dormant must be refused. */
   public boolean tryEvictPeer(int peer, long stateBytes, ShardCapacity capacity) {
     boolean isEvicted = dormantBudget.tryEvictPeer(peer, stateBytes, capacity);

@@ -141,6 +141,10 @@ final class DormantRecords {
     }
   }
 
+  boolean hasInheritedPeers() {
+    return inherited.hasRemaining();
+  }
+
   /** Passes some more of the peers that only earlier leaders have heard to {@code listener}. */
   void loadInheritedPeers(IntConsumer listener) {
     int rangeCount = 0;

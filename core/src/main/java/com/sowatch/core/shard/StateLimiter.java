@@ -7,12 +7,29 @@ import com.sowatch.core.retention.CacheService;
 import com.sowatch.core.state.MemberTables;
 
 /** Keeps the parts of a leader's state within its {@link ShardCapacity}. */
-record StateLimiter(
-    MemberTables tables,
-    HoldingsUpdater updater,
-    SwarmRegistry swarms,
-    LeaseLedger ledger,
-    CacheService caches) {
+final class StateLimiter {
+  final MemberTables tables;
+  final LeaseLedger ledger;
+  private final HoldingsUpdater updater;
+  private final SwarmRegistry swarms;
+  private final CacheService caches;
+
+  /** See {@link ShardCapacity#computeFormerHeapBytes}. An earlier leader's share is unknown. */
+  private long formerHeapBytes = Long.MAX_VALUE;
+
+  StateLimiter(
+      MemberTables tables,
+      HoldingsUpdater updater,
+      SwarmRegistry swarms,
+      LeaseLedger ledger,
+      CacheService caches) {
+    this.tables = tables;
+    this.updater = updater;
+    this.swarms = swarms;
+    this.ledger = ledger;
+    this.caches = caches;
+  }
+
   /**
    * Lets each kind of state grow into the bytes that are free, and returns those in use. For an
    * exchange with a demand, those omit what it may borrow.
@@ -27,12 +44,17 @@ record StateLimiter(
             + (long) swarms.getSwarmCount() * ShardCapacity.INDEXED_TITLE_BYTES
             + tables.histories.getArchivedCount() * ShardCapacity.HISTORY_ENTRY_BYTES
             + caches.estimateBytes();
+    formerHeapBytes = capacity.computeFormerHeapBytes(formerHeapBytes, stateBytes);
+    long maxRangeCount = capacity.getMaxRangeCount();
     if (hasDemand) {
-      stateBytes -= capacity.computeBorrowedBytes(caches.getDormantBytes());
+      // Until a new leader has loaded its dormant peers, any of the state may be theirs.
+      long dormantBytes = caches.isLoadingDormantPeers() ? stateBytes : caches.getDormantBytes();
+      stateBytes -= capacity.computeBorrowedBytes(dormantBytes, formerHeapBytes);
+      maxRangeCount = new ShardCapacity(formerHeapBytes).getMaxRangeCount();
     }
     long freeBytes = Math.max(0, capacity.getMaxStateBytes(hasDemand) - stateBytes);
     updater.setMaxRangeCount(
-        Math.min(capacity.getMaxRangeCount(), rangeCount + freeBytes / ShardCapacity.RANGE_BYTES));
+        Math.min(maxRangeCount, rangeCount + freeBytes / ShardCapacity.RANGE_BYTES));
     swarms.setMaxSwarmCount(
         Math.min(
             capacity.getMaxIndexedTitleCount(),

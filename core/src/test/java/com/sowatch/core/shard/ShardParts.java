@@ -8,10 +8,10 @@ public final class ShardParts {
   private ShardParts() {}
 
   public static LeaseLedger getLedger(Shard shard) {
-    return shard.getLimiter().ledger();
+    return shard.getLimiter().ledger;
   }
 
   public static MemberTables getTables(Shard shard) {
-    return shard.getLimiter().tables();
+    return shard.getLimiter().tables;
   }
 }
