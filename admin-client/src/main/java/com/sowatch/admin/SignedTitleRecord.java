@@ -121,7 +121,7 @@ public record SignedTitleRecord(
       return !other.record.isNewerThan(record);
     }
     // An import from a follower that had dropped the origins adopts the write without them.
-    return record.equals(other.record) || writeIds.equals(other.writeIds)
+    return (record.equals(other.record) || writeIds.equals(other.writeIds))
         ? includesOrigins(other) || (descendsFrom(other) && !writeIds.equals(other.writeIds))
         : descendsFrom(other);
   }
