@@ -14,6 +14,9 @@ const LOADER_OPTIONS = ["loader", "pLoader", "fLoader"] as const;
 
 const attachments = new WeakMap<Hls, { router: Router; limitBuffer: () => void }>();
 
+/** What each player is loading. The players of interstitials have configurations of their own. */
+const sourceUrls = new WeakMap<HlsConfig, string>();
+
 /** Makes `hls` load the title through `viewer`, and through its own loaders what `viewer` declines. */
 export function attachHls(viewer: Viewer, hls: Hls): void {
   const { router, limitBuffer } = attachments.get(hls) ?? createAttachment(hls);
@@ -33,7 +36,7 @@ function createAttachment(hls: Hls): { router: Router; limitBuffer: () => void }
       ? option
       : class extends SowatchLoader {
           constructor(loaderConfig: HlsConfig) {
-            super(router, hls, new FallbackLoader(loaderConfig));
+            super(router, hls, loaderConfig, new FallbackLoader(loaderConfig));
           }
         };
   };
@@ -76,6 +79,7 @@ class SowatchLoader implements Loader<LoaderContext> {
   constructor(
     private readonly router: Router,
     private readonly hls: Hls,
+    private readonly playerConfig: HlsConfig,
     private readonly fallback: Loader<LoaderContext>,
   ) {
     this.stats = fallback.stats;
@@ -89,7 +93,11 @@ class SowatchLoader implements Loader<LoaderContext> {
     const { stats } = this;
     const { signal } = this.controller;
     this.context = context;
-    const viewer = this.router.findViewer(context.url, () => true);
+    if ((context as { type?: string }).type === "manifest") {
+      sourceUrls.set(this.playerConfig, context.url);
+    }
+    const sourceUrl = sourceUrls.get(this.playerConfig);
+    const viewer = this.router.findViewer(context.url, sourceUrl, () => true);
     if (!viewer) {
       this.fallback.load(context, config, callbacks);
       return;

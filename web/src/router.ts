@@ -14,15 +14,28 @@ export class Router {
     this.viewers = [viewer, ...this.viewers.filter((each) => each !== viewer && isKept(each))];
   }
 
+  /** Returns the instance whose `url` is `text`, unless it has left the player to itself. */
+  findEntryViewer(text: string | null | undefined): Viewer | undefined {
+    return this.viewers.find((viewer) => text && viewer.claimEntryUrl(text));
+  }
+
   /**
-   * Returns undefined if the player is to load `url` by itself. An instance that does not know its
-   * title's files yet gets the unclaimed URLs that `mayClaim` accepts.
+   * Returns undefined if the player is to load `url` by itself. Titles can have equal URLs, so the
+   * instance of `sourceUrl`, which the player is loading, comes first. An instance that does not
+   * know its title's files yet gets the unclaimed URLs that `mayClaim` accepts.
    */
-  findViewer(url: string, mayClaim: (viewer: Viewer) => boolean): Viewer | undefined {
-    const claims = this.viewers.map((viewer) => viewer.claimUrl(url));
+  findViewer(
+    url: string,
+    sourceUrl: string | null | undefined,
+    mayClaim: (viewer: Viewer) => boolean,
+  ): Viewer | undefined {
+    const owner = this.findEntryViewer(url) ?? this.findEntryViewer(sourceUrl);
+    const viewers = owner && owner.claimUrl(url) !== false ? [owner] : this.viewers;
+    const claims = viewers.map((viewer) => viewer.claimUrl(url));
+    const isCandidate = (viewer: Viewer) => (owner ?? viewer) === viewer && mayClaim(viewer);
     return (
-      this.viewers[claims.indexOf(true)] ??
-      this.viewers.find((viewer, index) => claims[index] === undefined && mayClaim(viewer))
+      viewers[claims.indexOf(true)] ??
+      viewers.find((viewer, index) => claims[index] === undefined && isCandidate(viewer))
     );
   }
 }

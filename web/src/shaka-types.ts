@@ -26,6 +26,11 @@ export interface ShakaEngine {
 
 /** The parts of a `shaka.Player` that are used. */
 export interface ShakaPlayer {
+  addEventListener(type: string, listener: (event: Event) => void): void;
+  configure(path: string, value: boolean): unknown;
+  getAssetUri(): string | null;
+  getConfiguration(): { streaming: object };
   getMediaElement(): HTMLMediaElement | null;
   getNetworkingEngine(): ShakaEngine | null;
+  unload(): Promise<unknown>;
 }

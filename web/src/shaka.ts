@@ -1,5 +1,6 @@
 import { convertError } from "./errors.js";
 import { Router } from "./router.js";
+import { restrictNativePlayback } from "./shaka-native.js";
 import type { ShakaEngine, ShakaLibrary, ShakaPlayer, ShakaRequest } from "./shaka-types.js";
 import type { Viewer } from "./viewer.js";
 
@@ -32,14 +33,21 @@ const routes = new WeakMap<ShakaRequest, Route>();
 /** Each load has an engine of its own for playlists, which does not name its player. */
 const sharedRouters = new WeakMap<ShakaLibrary, Router>();
 
+/** The first URL of each such engine, which is the one that its load began with. */
+const sourceUrls = new WeakMap<ShakaEngine, string | undefined>();
+
 /** Makes `player` load the title through `viewer`, and through `fetch` what `viewer` declines. */
 export function attachShaka(viewer: Viewer, player: ShakaPlayer, shaka: ShakaLibrary): void {
   const engine = player.getNetworkingEngine();
   if (!engine) {
     throw new TypeError("player is destroyed");
   }
-  const attachment = attachments.get(engine) ?? { router: new Router(), player };
-  attachments.set(engine, attachment);
+  let attachment = attachments.get(engine);
+  if (!attachment) {
+    attachment = { router: new Router(), player };
+    attachments.set(engine, attachment);
+    restrictNativePlayback(player, attachment.router);
+  }
   attachment.router.addViewer(viewer);
   (sharedRouters.get(shaka) ?? interceptRequests(shaka)).addViewer(viewer);
 }
@@ -62,10 +70,8 @@ function interceptRequests(shaka: ShakaLibrary): Router {
     // This filter comes last, so that the page's filters get the URLs without the prefix.
     this.unregisterRequestFilter(addPrefix);
     this.registerRequestFilter(addPrefix);
-    addPrefix(type, request);
-    const operation = sendRequest.call(this, type, request, context);
-    request.uris = request.uris.map(removePrefix);
-    return operation;
+    prefixAttempts(type, request);
+    return sendRequest.call(this, type, request, context);
   };
   NetworkingEngine.registerScheme(SCHEME, createPlugin(shaka) as never);
   sharedRouters.set(shaka, sharedRouter);
@@ -82,8 +88,10 @@ function findRoute(
   const isMedia = type === RequestType.MANIFEST || type === RequestType.SEGMENT;
   routes.delete(request);
   request.uris = request.uris.map(removePrefix);
+  sourceUrls.set(engine, sourceUrls.get(engine) ?? request.uris[0]);
+  const sourceUrl = player ? player.getAssetUri() : sourceUrls.get(engine);
   for (const url of request.method === "POST" ? [] : request.uris) {
-    const viewer = router.findViewer(url, ({ urls }) =>
+    const viewer = router.findViewer(url, sourceUrl, ({ urls }) =>
       player ? isMedia : urls.isInEntryDirectory(url),
     );
     if (viewer) {
@@ -91,6 +99,21 @@ function findRoute(
     }
   }
   return undefined;
+}
+
+/** Shaka sets `attempt`, selects the plugin at once, and runs the filters in a later microtask. */
+function prefixAttempts(type: number, request: ShakaRequest): void {
+  let attempt = 0;
+  Object.defineProperty(request, "attempt", {
+    configurable: true,
+    enumerable: true,
+    get: () => attempt,
+    set(value: number) {
+      attempt = value;
+      addPrefix(type, request);
+      queueMicrotask(() => (request.uris = request.uris.map(removePrefix)));
+    },
+  });
 }
 
 function addPrefix(_type: number, request: ShakaRequest): void {

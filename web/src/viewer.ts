@@ -45,6 +45,7 @@ export class Viewer {
   private startDeadlineMs = 0;
   private retryMs = 0;
   private bypassEndMs = 0;
+  private isNativePlayback = false;
 
   /** Set from `pagehide` to `pageshow`. A session would then take the next page's profile. */
   private pageShown: Promise<unknown> | undefined;
@@ -64,6 +65,10 @@ export class Viewer {
     }
   }
 
+  get isRefused(): boolean {
+    return this.refusal.error !== undefined;
+  }
+
   /** Returns whether `text` is a URL of the title, or undefined if that is not known yet. */
   claimUrl(text: string): boolean | undefined {
     const { urls, state } = this;
@@ -77,6 +82,20 @@ export class Viewer {
     const isKnown =
       this.settings.url === undefined || (urls.hasManifest && !this.encodeCheck.isInDoubt);
     return isKnown || (state === "closed" && !urls.isInEntryDirectory(text)) ? false : undefined;
+  }
+
+  /** Returns whether `text` is the title's entry URL, and is claimed. */
+  claimEntryUrl(text: string): boolean {
+    const url = parseHttpUrl(text);
+    return url !== undefined && this.urls.isEntry(url) && this.claimUrl(text) === true;
+  }
+
+  /** Call when the media element starts or stops loading the title by itself, without requests. */
+  setNativePlayback(isNative: boolean): void {
+    this.isNativePlayback = isNative;
+    if (isNative && this.canBypass()) {
+      this.setState("bypassed");
+    }
   }
 
   /** Resolves to undefined if the player is to load the URL `text` by itself. */
@@ -174,7 +193,7 @@ export class Viewer {
 
   /** `active` means that no request for the title is left to the player. */
   private reportActive(): void {
-    if (this.encodeCheck.isInDoubt) {
+    if (this.encodeCheck.isInDoubt || (this.isNativePlayback && this.canBypass())) {
       this.setState("bypassed");
     } else if (performance.now() >= this.bypassEndMs) {
       this.setState("active");

@@ -229,11 +229,14 @@ describe("an origin", { concurrency: TEST_CONCURRENCY }, () => {
     await tab.playWithHls(HLS_OPTIONS);
     await tab.playFor(0.5);
 
+    // A read that waits while the clocks advance would time out.
+    await tab.page.evaluate(() => window.hls.stopLoad());
     tag = "second";
     const earlierCount = account.countRequests("descriptor");
     await tab.advanceClocks(RENEWAL_SECONDS);
     await waitUntil("the renewal", () => account.countRequests("descriptor") > earlierCount);
     await tab.seek(110);
+    await tab.page.evaluate(() => window.hls.startLoad(110));
 
     await tab.checkPlayback(locateOrigin("signed"));
   });

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { copyFile, cp, mkdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
@@ -9,6 +10,12 @@ import { TEST_CONCURRENCY, Testbed } from "./support/testbed.js";
 
 const testbed = new Testbed();
 const { locateTitle, formatOriginUrl, publish, openTab, startSowatch } = testbed;
+
+/** The longest time without a confirmation before a page asks about a withdrawal. */
+const PROBE_SECONDS = 50;
+
+/** The segments in which the directory "edition" differs from the title "first". */
+const EDITED_SEGMENTS = ["index0.ts", "index30.ts"];
 
 const formatPrerollTags = (assetUrl) =>
   "#EXT-X-PROGRAM-DATE-TIME:2020-01-01T00:00:00Z\n" +
@@ -30,6 +37,7 @@ before(async () => {
     encode("first", 0),
     encode("second", 90),
     encode("preroll", 2),
+    encodeTitle(locateTitle("native"), { ...settings, seed: 7 }),
     encode("dash", 3, dashOptions),
     encode("formats/hls", 4, "-an -master_pl_name master.m3u8 video.m3u8"),
     encode("formats/dash", 5, dashOptions),
@@ -41,7 +49,9 @@ before(async () => {
   await writeFile(playlistPath, playlist.replace("#EXTINF", `${tags}#EXTINF`));
   const editionDirectory = testbed.locateOrigin("edition");
   await cp(locateTitle("first"), editionDirectory, { recursive: true });
-  await copyFile(join(locateTitle("second"), "index0.ts"), join(editionDirectory, "index0.ts"));
+  for (const file of EDITED_SEGMENTS) {
+    await copyFile(join(locateTitle("second"), file), join(editionDirectory, file));
+  }
   testbed.site.directoriesByName.edition = editionDirectory;
   await publish("--each", locateTitle(""));
 });
@@ -200,20 +210,127 @@ describe("a player", { concurrency: TEST_CONCURRENCY }, () => {
     });
   }
 
-  it("keeps its title while the next one's instance is already attached", async (test) => {
-    const tab = await openTitle(test, "first");
-    await tab.playWithHls();
+  const urlFormattersByCase = {
+    "without url": () => undefined,
+    "with a url in the same directory": (title) => formatOriginUrl("absent", `play?id=${title}`),
+  };
+  for (const [name, formatUrl] of Object.entries(urlFormattersByCase)) {
+    it(`keeps its title while the next one's instance is attached ${name}`, async (test) => {
+      const tab = await openTitle(test, "first", formatUrl("first"));
+      await tab.playWithHls();
+      await tab.playFor(0.5);
+
+      await createSowatch(tab, { title: "second", url: formatUrl("second") });
+      await tab.waitForState("active");
+      await tab.page.evaluate(() => {
+        window.sowatch.attachHls(window.hls);
+        window.recordHlsLoads();
+      });
+      await tab.seek(40);
+
+      await tab.checkPlayback(locateTitle("first"));
+    });
+
+    it(`keeps two titles apart while Shaka Player preloads one ${name}`, async (test) => {
+      const tab = await openTitle(test, "first", formatUrl("first"));
+      await tab.playWithShaka();
+      await tab.playFor(0.5);
+      await createSowatch(tab, { title: "second", url: formatUrl("second") });
+      await tab.waitForState("active");
+
+      await tab.page.evaluate(async () => {
+        const { sowatch, player, shaka } = window;
+        sowatch.attachShaka(player, shaka);
+        window.preloadManager = await player.preload(sowatch.url, 100);
+        await window.preloadManager.waitForFinish();
+      });
+      await tab.seek(40);
+      await tab.playFor(0.5);
+      await tab.page.evaluate(() => window.player.load(window.preloadManager));
+
+      const { loads, errors } = await tab.waitFor("the second title", (record) =>
+        record.loads.some(({ url }) => url.endsWith("index25.ts")),
+      );
+      assert.deepEqual(errors, []);
+      for (const [title, file] of [
+        ["first", "index10.ts"],
+        ["second", "index25.ts"],
+      ]) {
+        const bytes = await readFile(join(locateTitle(title), file));
+        const { digest } = loads.find(({ url }) => url.endsWith(file));
+        assert.equal(digest, createHash("sha256").update(bytes).digest("base64"), title);
+      }
+    });
+  }
+
+  it("stays bypassed while the next title's instance is refused", async (test) => {
+    const tab = await openTab(test);
+    await startSowatch(tab, { title: "unpublished", url: formatOriginUrl("first") });
+    await tab.playWithHls({ maxMaxBufferLength: 8 });
     await tab.playFor(0.5);
 
-    await createSowatch(tab, { title: "second" });
-    await tab.waitForState("active");
-    await tab.page.evaluate(() => {
-      window.sowatch.attachHls(window.hls);
-      window.recordHlsLoads();
-    });
+    const accountUrl = `${testbed.site.url}/status/403/`;
+    await createSowatch(tab, { title: "second", url: formatOriginUrl("second"), accountUrl });
+    await tab.waitForState("refused");
+    await tab.page.evaluate(() => window.sowatch.attachHls(window.hls));
     await tab.seek(40);
 
     await tab.checkPlayback(locateTitle("first"));
+  });
+
+  it("shows Shaka's request filters the real URL at a retry", async (test) => {
+    const { site } = testbed;
+    let failureCount = 0;
+    site.directoriesByName.unreliable = locateTitle("first");
+    site.handlersByName.unreliable = (request, response) =>
+      request.url.endsWith("index0.ts") && failureCount++ === 0 && response.writeHead(503).end();
+    const tab = await openTab(test);
+    await startSowatch(tab, { title: "unpublished", url: formatOriginUrl("unreliable") });
+
+    await tab.page.evaluate(async () => {
+      await window.createShaka();
+      window.filteredUrls = [];
+      window.player.getNetworkingEngine().registerRequestFilter((_, { uris }) => {
+        window.filteredUrls.push(...uris);
+      });
+      await window.playWithShaka({});
+    });
+
+    await tab.checkPlayback(locateTitle("first"));
+    const urls = await tab.page.evaluate(() => window.filteredUrls);
+    assert.deepEqual(
+      urls.filter((url) => url.endsWith("index0.ts")),
+      Array(2).fill(formatOriginUrl("unreliable", "index0.ts")),
+    );
+  });
+
+  it("loads through Sowatch although Shaka Player prefers native HLS", async (test) => {
+    const tab = await openTitle(test, "first", formatOriginUrl("absent"));
+
+    await tab.playWithShaka({ streaming: { preferNativeHls: true } });
+
+    await checkVerifiedPlayback(tab, locateTitle("first"));
+    const { streaming } = await tab.page.evaluate(() => window.player.getConfiguration());
+    assert.equal(streaming.preferNativeHls, true);
+  });
+
+  it("is bypassed without Media Source Extensions, until a withdrawal", async (test) => {
+    const tab = await openTab(test);
+    const options = { title: "native", url: formatOriginUrl("native"), sharing: "off" };
+    await startSowatch(tab, options, () => (window.MediaSource = undefined));
+    await tab.waitForState("active");
+    const waitForUnload = () =>
+      waitUntil("the unload", () => tab.page.evaluate(() => window.player.getAssetUri() === null));
+
+    await tab.playWithShaka();
+    const { state, errors } = await tab.playFor(0.5);
+    assert.deepEqual([state, errors], ["bypassed", []]);
+
+    await testbed.cluster.runCommand("policy", "withdraw-title", "native");
+    await tab.advanceClocks(PROBE_SECONDS);
+    await waitForUnload();
+    await tab.playWithShaka();
+    await waitForUnload();
   });
 
   it("loads another URL by itself after the instance is closed", async (test) => {
@@ -234,7 +351,7 @@ describe("a player", { concurrency: TEST_CONCURRENCY }, () => {
   for (const [directory, state] of [
     ["first", "active"],
     ["second", "bypassed"],
-    // An expected failure: it differs only in a segment that is not compared. See bypass-mixes-encodes.
+    // An expected failure: it differs only in segments that are not compared. See bypass-mixes-encodes.
     ["edition", "active"],
   ]) {
     it(`is ${state} after a bypassed start with the ${directory} encode`, async (test) => {
@@ -254,6 +371,10 @@ describe("a player", { concurrency: TEST_CONCURRENCY }, () => {
 
       await tab.checkPlayback(testbed.site.directoriesByName[directory]);
       assert.equal((await tab.readRecord()).state, state);
+      if (directory === "edition") {
+        await tab.seek(121);
+        await assert.rejects(tab.checkPlayback(testbed.locateOrigin(directory)), /index30\.ts/);
+      }
     });
   }
 
