@@ -8,7 +8,8 @@ The package assumed one title for each player, one loader option, and that `url`
 |---|---|
 | Throw at a second attachment | Rejected: one player for many loads is how Shaka is meant to be used |
 | The latest instance gets every request | Rejected: a page that attaches the next episode early would get its segments under the first one's playlist |
-| Each URL goes to the instance whose title has it | Chosen. It needs a placeholder host for each instance. An instance without a manifest gets the unclaimed URLs, so that a refusal also stops a bypassed player |
+| Each URL goes to the instance whose title has it | Not enough: [two titles can have equal URLs](bugs/ambiguous-title-urls.md). It needs a placeholder host for each instance. An instance without a manifest gets the unclaimed URLs, so that a refusal also stops a bypassed player |
+| That, but first the instance whose `url` the player is loading | Chosen |
 
 ## hls.js
 
@@ -26,7 +27,7 @@ The package used a request filter that gave each URL a scheme of its own. Shaka 
 | Keep the filter | Rejected: the above, and other filters can change the URL first, or remove it |
 | Register a plugin for `http` and `https` | Rejected: it replaces the page's own plugin for every player, or is replaced by it |
 | Wrap `request` of the player's networking engine | Not enough: each load has another engine for its playlists |
-| Wrap `request` on the prototype | Chosen. Other URLs pass unchanged. The page's filters see the real URL at the first attempt, and a `sowatch:` prefix at a retry |
+| Wrap `request` on the prototype | Chosen. Other URLs pass unchanged. The URL has the prefix `sowatch:` only while Shaka selects and calls the plugin |
 
 ## Taking over after a bypassed start
 
@@ -42,4 +43,4 @@ The comparison cannot tell apart two editions with equal playlists and an equal 
 ## The bundle's size
 
 These fixes, with the SDK's rules for stale answers and origins, took the script from 118.3 to 122 kB in gzip, so the limit rose from 120,000 to 124,000 bytes.
-Eight other settings of Terser saved at most 13 bytes. Shortening 133 private names saved 660. The compiled agent is 104 kB by itself.
+Eight other settings of Terser saved at most 13 bytes. Shortening 133 private names saved 660. The compiled agent is 104 kB by itself. The fixes of [the later test](testing-browser-fixes.md) brought the script to 123.2 kB.

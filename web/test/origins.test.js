@@ -40,7 +40,7 @@ const TITLES = [
   "private",
 ];
 
-/** Other sites with the title "moved". Every title was published with `--allow-host` for the first. */
+/** Other sites with the title "moved". The first is allowed by its address, or for "private" by a name. */
 let allowedSite, forbiddenSite;
 
 before(async () => {
@@ -51,9 +51,11 @@ before(async () => {
   allowedSite = await startSite({ moved: locateOrigin("moved") });
   forbiddenSite = await startSite({ moved: locateOrigin("moved") });
   const { host, port } = new URL(allowedSite.url);
-  const options = ["--allow-host", host, "--allow-host", `cdn.example:${port}`];
+  const selectHost = (title) => (title === "private" ? `cdn.example:${port}` : host);
   await Promise.all(
-    TITLES.map((title) => publish(formatOriginUrl(title), "--name", title, ...options)),
+    TITLES.map((title) =>
+      publish(formatOriginUrl(title), "--name", title, "--allow-host", selectHost(title)),
+    ),
   );
 });
 
