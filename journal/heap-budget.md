@@ -20,7 +20,7 @@ Each part of a tracker bounded itself against the whole heap: maps at 75%, shard
 | Idle | | | 64 MiB | 64 MiB |
 | Responses | Their limit | 1/16, and 256 MiB | 128 | 256 |
 | Maps | Seven versions: three for a change, and four that readers hold | 1/2; a map is refused if three versions exceed that | 961 | 961 |
-| Control table | 500 bytes an entry and 3 a character | 1/3 | 180 | 180 |
+| Control table | 500 bytes an entry and 3 a character | 1/3, or [more of a small heap](bugs/small-heap-catalogue.md) | 180 | 180 |
 | Shards | The rest, of which [state](shard-state.md#heap-accounting) may take 70% | | 715 | 4,683 |
 
 The table's factors come from its structures, and were not measured with a histogram. They give 4.7 kB for a title; the crash was at 5.9 kB, which includes everything else.

@@ -1,6 +1,6 @@
 # reported-withdrawal: trackers know of a lost withdrawal, and let the title play
 
-Status: fixed
+Status: open
 
 Found by a model testing [diverged histories](../testing-diverged-histories.md). After a restore, a new server and a new account service delivered a title whose lost withdrawal the trackers had on report.
 
@@ -23,3 +23,4 @@ If the new trackers' clock is behind by more than the time from the withdrawal t
 **Tests.** `divergence/reported_withdrawal_is_not_enforced` again requires that the title does not play, and `drill_server_joins_production` passes unchanged. `LateReportTest` has the boundary and the undo.
 
 **Slow clocks.** A withdrawal that is dated after the trackers' present now binds too, since one of the clocks is wrong. The mistake is left only if their clock passes the withdrawal's time between their start and its first report. Test: `LateReportTest.reportedWithdrawalBindsIfTheClocksHaveBeenSetBackPastIt`.
+That case is the expected failure `lostWithdrawalBindsIfASlowClockHasPassedItSinceTheStart`. Not tried: a follower that has kept running could report the record's age by its monotonic clock, to compare with the trackers' uptime.

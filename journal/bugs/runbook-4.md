@@ -1,6 +1,6 @@
 # runbook-4: after a restore, a name goes back to the title that it replaced
 
-Status: fixed
+Status: open
 
 Found by a model that followed the runbook. A server that had missed a replacement started first after the restore, and the trackers located the name as the replaced title.
 
@@ -15,3 +15,5 @@ Found by a model that followed the runbook. A server that had missed a replaceme
 **Test.** `ServerOperationTest.restoredNameDoesNotReturnToAReplacedTitle` fails without the fix.
 
 **Since the merging was removed.** An account service with the lost replacement keeps giving the name to the successor, and reports it as [diverged](../follower-copies.md); an import makes it the trackers' title again. `LocationOutageTest.nameKeepsADivergedSuccessorUntilItIsDiscarded` fails if the service asks by name. The limit stays and cannot be removed: while every process that saw the replacement is down, the running ones are in the same state as if it had never happened.
+
+**Open.** An import does not adopt [a name with 16 lost writes](../lost-writes-limits.md). `LateReportTest.nameWithSixteenLostWritesIsImported` is an expected failure.

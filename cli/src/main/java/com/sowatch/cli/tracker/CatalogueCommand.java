@@ -135,6 +135,12 @@ public final class CatalogueCommand {
     var selection = new DivergenceSelection(options.names, options.followerId);
     List<DivergedTitle> titles = new ArrayList<>();
     try {
+      // Each decision makes followers repeat their reports from the first pending record. Only one
+      // about all records removes those, so any other would keep a report from advancing.
+      boolean isPartial = !options.names.isEmpty() || options.followerId != null;
+      while (isPartial && ReportState.fetchState(client).isIncomplete()) {
+        Uninterruptibles.sleepUninterruptibly(REPORT_POLL_INTERVAL);
+      }
       while (true) {
         try {
           DivergedTitle[] batch =

@@ -346,6 +346,35 @@ class DivergedCatalogueTest {
   }
 
   @Test
+  void importOfOneTitleDoesNotRestartALargeReport() throws Exception {
+    Path backup = createBackup();
+    single.client.registerTitles(
+        new RegistrationBatch(
+            IntStream.range(0, 301)
+                .mapToObj(index -> ControlFailureTest.createRegistration("film-" + index))
+                .toList(),
+            null));
+    var records = single.client.pollCatalogue("server-9", null).records();
+    single.restoreBackup(backup);
+    single.client.reportDivergedRecords("server-9", records.subList(0, 300));
+    var update = single.client.pollCatalogue("server-9", null);
+    String option = "--title=" + records.getLast().record().entry().name();
+
+    var output =
+        CompletableFuture.supplyAsync(
+            () -> single.runner.runCommand("catalogue", "import", option));
+    await()
+        .during(Duration.ofSeconds(3))
+        .atMost(TIMEOUT)
+        .until(
+            () -> single.client.pollCatalogue("server-9", update.position()).resolutionId(),
+            update.resolutionId()::equals);
+    single.client.reportDivergedRecords("server-9", records.subList(300, 301));
+
+    assertThat(output.get()).contains("titles resolved: 1");
+  }
+
+  @Test
   void mistypedAndReservedNamesAreRefused() throws Exception {
     publishTitle("film", "film");
 

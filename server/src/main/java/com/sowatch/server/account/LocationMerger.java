@@ -9,6 +9,7 @@ import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.server.catalogue.EffectiveRecords;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -74,7 +75,10 @@ final class LocationMerger {
   /** Returns the servers to keep for a {@code location} without any, or null. */
   private @Nullable TitleServers selectFallback(@Nullable CachedTitle old, TitleLocation location) {
     if (old != null && !old.servers().isEmpty()) {
-      if ((old.version() == location.version() && old.entry().equals(location.entry()))
+      // A move adds 1 to the version, and a withdrawal with its undo at least 2.
+      long increment = location.version() - old.version();
+      boolean isMove = increment == 1 && !Objects.equals(old.origins(), location.origins());
+      if (((increment == 0 || isMove) && old.entry().equals(location.entry()))
           || isReplaced(location.entry())) {
         return old.servers();
       }

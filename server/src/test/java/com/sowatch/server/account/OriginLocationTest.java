@@ -114,6 +114,15 @@ class OriginLocationTest {
   }
 
   @Test
+  void moveKeepsAServerThatTheTrackersCannotName() throws Exception {
+    tracker.unreportedIds.add(0);
+
+    moveTitle();
+
+    assertThat(fetchLocation().servers()).hasSize(1);
+  }
+
+  @Test
   void formerServerReturnsAfterAnUndo() throws Exception {
     tracker.unreportedIds.add(0);
     cache.evictTitle(FILM);

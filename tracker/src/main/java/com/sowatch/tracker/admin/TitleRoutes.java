@@ -39,12 +39,15 @@ import com.sowatch.tracker.shard.DataPlane;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +56,9 @@ public final class TitleRoutes {
   private static final NodeRpc.Method<Query, ServerAddress[]> FIND_SERVERS =
       new NodeRpc.Method<>(
           "shard.findServers", Query.class, ServerAddress[].class, Duration.ofMillis(500));
+  private static final NodeRpc.Method<Query, ServerAddress[]> FORWARD_FIND_SERVERS =
+      new NodeRpc.Method<>(
+          "node.findServers", Query.class, ServerAddress[].class, Duration.ofMillis(500));
   private static final NodeRpc.Method<Query, Explanation> EXPLAIN =
       new NodeRpc.Method<>("shard.explain", Query.class, Explanation.class, Duration.ofSeconds(2));
 
@@ -122,6 +128,7 @@ public final class TitleRoutes {
                                 shard.findServers(
                                     query.address, query.titleId, query.includesDrained, nowMs)))
                     .toArray(ServerAddress[]::new));
+    control.getRpc().registerHandler(FORWARD_FIND_SERVERS, this::queryLeader);
     control
         .getRpc()
         .registerHandler(
@@ -242,7 +249,6 @@ public final class TitleRoutes {
       throws InterruptedException {
     int titleId = record.getId();
     TrackerDirectory directory = control.getRouting().directory();
-    List<ServerAddress> servers = List.of();
     TitleOrigins origins = catalogue.findOrigins(record.entry());
     // Each attempt waits for a serving thread, which a cluster without servers can save.
     boolean isServerless =
@@ -250,19 +256,56 @@ public final class TitleRoutes {
             && control.getStore().isFollowingLeader()
             && new ServerRegistry(control.getStore()).isEmpty();
     int attemptCount = isServerless ? 0 : Math.min(MAX_SHARD_ATTEMPTS, directory.getShardCount());
-    for (int rank = 0; rank < attemptCount && servers.isEmpty(); rank++) {
-      servers =
-          findServers(
-              new Query(
-                  directory.findShard(titleId, rank), address, titleId, 0, null, includesDrained));
-    }
-    return new TitleLocation(record.entry(), directory, servers, record.version())
+    List<Query> queries =
+        IntStream.range(0, attemptCount)
+            .map(rank -> directory.findShard(titleId, rank))
+            .mapToObj(shardId -> new Query(shardId, address, titleId, 0, null, includesDrained))
+            .toList();
+    return new TitleLocation(record.entry(), directory, findServers(queries), record.version())
         .withOrigins(origins);
   }
 
-  private List<ServerAddress> findServers(Query query) throws InterruptedException {
+  /** Returns the first answer with a server, or an empty list. */
+  private List<ServerAddress> findServers(List<Query> queries) throws InterruptedException {
+    List<Query> failedQueries = new ArrayList<>();
+    for (Query query : queries) {
+      try {
+        ServerAddress[] servers = queryLeader(query);
+        if (servers.length > 0) {
+          return List.of(servers);
+        }
+      } catch (ReplicationException _) {
+        failedQueries.add(query);
+      }
+    }
+    return !queries.isEmpty() && failedQueries.equals(queries)
+        ? forwardQuery(queries.getFirst())
+        : List.of();
+  }
+
+  private ServerAddress[] queryLeader(Query query) throws InterruptedException {
+    return control.getRpc().callNode(requireLeader(query.shardId), FIND_SERVERS, query);
+  }
+
+  /**
+   * Asks through a random other member, since only this tracker's link to the shard's leader may be
+   * down. Followers leave a tracker only if it has lost the control leader.
+   */
+  private List<ServerAddress> forwardQuery(Query query) throws InterruptedException {
+    int leaderId = control.findLeaderId(query.shardId);
+    if (leaderId == Replica.NO_LEADER || !control.getStore().isFollowingLeader()) {
+      return List.of();
+    }
+    List<Integer> nodeIds =
+        control.getLayout().getValue().getMemberIds().stream()
+            .filter(nodeId -> nodeId != leaderId && nodeId != control.getNodeId())
+            .toList();
+    if (nodeIds.isEmpty()) {
+      return List.of();
+    }
+    int nodeId = nodeIds.get(ThreadLocalRandom.current().nextInt(nodeIds.size()));
     try {
-      return List.of(control.getRpc().callNode(requireLeader(query.shardId), FIND_SERVERS, query));
+      return List.of(control.getRpc().callNode(nodeId, FORWARD_FIND_SERVERS, query));
     } catch (ReplicationException _) {
       return List.of();
     }

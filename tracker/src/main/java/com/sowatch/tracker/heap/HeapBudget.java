@@ -12,13 +12,16 @@ public record HeapBudget(long heapBytes) {
   /** What a tracker needs without a map, a title or a member. */
   private static final long IDLE_BYTES = 64 << 20;
 
+  /** Covers the planned 40,000 titles, for which a third of a 512 MiB heap is too small. */
+  private static final long SMALL_HEAP_TABLE_BYTES = 256 << 20;
+
   public long getMaxMapBytes() {
     return heapBytes / 2;
   }
 
   /** Returns the size of the control table from which new titles are refused. */
   public long getMaxTableBytes() {
-    return heapBytes / 3;
+    return Math.clamp(SMALL_HEAP_TABLE_BYTES, heapBytes / 3, heapBytes / 2);
   }
 
   /** A table above its limit, as after an upgrade, still leaves the shards some heap. */

@@ -20,7 +20,7 @@ class CatalogueLimitTest {
       MockControlGroup.Node node = group.addNode();
       var first = List.of(createRegistration("first", 1));
       node.catalogue.registerTitles(node.createGuard(), first, null);
-      var budget = new HeapBudget(3 * node.store.estimateHeapBytes());
+      var budget = new HeapBudget(2 * node.store.estimateHeapBytes());
       var catalogue = new Catalogue(node.store, InstantSource.system(), budget);
 
       for (var registration :

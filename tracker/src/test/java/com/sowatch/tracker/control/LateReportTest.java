@@ -148,6 +148,21 @@ class LateReportTest extends DivergenceFixture {
   }
 
   @Test
+  @ExpectedFailure("reported-withdrawal")
+  void lostWithdrawalBindsIfASlowClockHasPassedItSinceTheStart() throws Exception {
+    node.publishTitle("film", 1);
+    ControlTable.Page backup = group.table.readAll();
+    long startMs = System.currentTimeMillis() - 1;
+    node.changeState("film", WITHDRAWN);
+    loseWrites(server, backup, true);
+    group.writeValue(ColdStartDetector.START_KEY, Long.toString(startMs));
+
+    server.pollNode(node);
+
+    assertThat(node.catalogue.getUnavailableIds()).containsExactly(0);
+  }
+
+  @Test
   void withdrawalThatARemovedKeySignedIsListed() throws Exception {
     node.publishTitle("film", 1);
     ControlTable.Page backup = group.table.readAll();
