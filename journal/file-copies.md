@@ -8,7 +8,7 @@ Manifests, trees and map versions are too large for the control group's log, and
 
 1. **A write** of a manifest or tree is acknowledged like a log entry: by two synced copies, in different zones if another zone answers (`FileSender`). A holder that fails or is late is replaced by the next tracker in the file's order.
 2. **Each tracker repairs itself** in passes (`CopyRepair`). A pass is complete once the tracker has each of its files, or every member that has not failed has answered that it lacks it. A timeout or a 503 is no such answer.
-3. **Everything else waits for a complete pass.** `/ready` waits for the first one since the start. `status` asks each tracker for one that covers the latest write. A removal waits for one on every remaining tracker, under a `CopyPlan` that does not count the leaving tracker's copies.
+3. **Everything else waits for a complete pass.** `/ready` waits for the first one since the start. `status` asks each tracker for one that covers the latest write. A removal waits for one on every remaining tracker, under a `CopyPlan` that does not count the leaving tracker's copies. It skips a silent tracker if two others, [in two zones](bugs/removal-leaves-one-zone.md), take over its copies.
 4. **A disk's error** gives status 503, so the client asks another tracker. A read falls back to the peers without storing anything.
 
 ## Options
@@ -46,5 +46,6 @@ The processors were the limit, at about 3 ms a file on both sides together. With
 - Trees are now placed by zone, so the upgrade of a cluster with more than three trackers moves some.
 - The trees of a tracker that has failed for `replacement_timeout_seconds` are copied to others. Surplus copies are deleted only with their title, because a wrong deletion is a loss and a surplus is not.
 - If a file is on no tracker that answers, a pass waits until the silent ones have failed: 2 minutes by default.
+- A tracker with a nearly full disk that lacks a file is not ready after a restart, and holds up other trackers' removals, until it has space.
 - Verifying the stored files takes 1% of a core and of the disk's time.
 - Trackers of the previous release report no plan, and a removal does not wait for them. They also cannot supply earlier map versions.

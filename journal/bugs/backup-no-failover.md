@@ -10,4 +10,4 @@ Found by two models, also as backup-needs-space. Every `backup` ended with "clos
 
 **Cost.** While a manifest is lost, each tracker in `SOWATCH_TRACKERS` sends a whole backup.
 
-**Tests.** `MetadataDurabilityTest`, `origins/nearly_full_tracker_stops_backups` and `origins/nearly_full_tracker_fails_backups`.
+**Tests.** `MetadataDurabilityTest`, `origins/backup_lacks_manifest_beside_dead_tracker`, `origins/nearly_full_tracker_stops_backups` and `origins/nearly_full_tracker_fails_backups`.

@@ -11,4 +11,4 @@ A map push counted the disk of such a tracker, or of one with a duplicate id, to
 
 **Cost.** A command whose only URL is a removed tracker's fails, and says why.
 
-**Tests.** `MetadataDurabilityTest.removalAndStatusWaitForTheCopiesOfANewTracker` and `control/removed_tracker_hides_servers`.
+**Tests.** `MetadataDurabilityTest.removalAndStatusWaitForTheCopiesOfANewTracker`, `control/removed_tracker_hides_servers` and `maps/removed_tracker_counts_its_disk`.

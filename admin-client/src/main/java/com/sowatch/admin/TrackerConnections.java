@@ -2,13 +2,13 @@ package com.sowatch.admin;
 
 import com.sowatch.source.net.DirectedClient;
 import com.sowatch.source.net.MultiAddressClient;
-import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
@@ -36,6 +36,11 @@ final class TrackerConnections implements AutoCloseable {
   private static final Duration MAX_UNPROBED_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(5);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** An upload fills the uplink's queue, in which each of a probe's three round trips waits. */
+  private static final Duration UPLOAD_PROBE_TIMEOUT = Duration.ofSeconds(40);
+
+  private static final long MIN_UPLOAD_BYTES = 100_000;
 
   private final HttpClient client;
   private final MultiAddressClient.Resolver resolver;
@@ -82,7 +87,7 @@ final class TrackerConnections implements AutoCloseable {
         try {
           return response.get(PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException _) {
-          if (isSilent(target) && response.cancel(true)) {
+          if (isSilent(target, selectProbeTimeout(request)) && response.cancel(true)) {
             throw new HttpTimeoutException("the tracker has stopped answering");
           }
         }
@@ -98,21 +103,22 @@ final class TrackerConnections implements AutoCloseable {
   }
 
   /** Any response, and even a refused connection, shows that the host is there. */
-  private boolean isSilent(Target target) throws InterruptedException {
-    var probe = HttpRequest.newBuilder(target.url.resolve("/health")).timeout(PROBE_TIMEOUT);
-    long endMs = MonotonicClock.readMs() + PROBE_TIMEOUT.toMillis();
-    // Connecting has a shorter timeout, and one lost packet can exceed it.
-    while (MonotonicClock.readMs() < endMs) {
-      try {
-        sendUnprobedRequest(target, probe.build()).body().close();
-        return false;
-      } catch (HttpTimeoutException _) {
-        // Probes again until endMs.
-      } catch (IOException _) {
-        return false;
-      }
+  private boolean isSilent(Target target, Duration timeout) throws InterruptedException {
+    // Unlike client, it has no connect timeout, which a queue or one lost packet can exceed.
+    HttpClient probeClient =
+        HttpClient.newBuilder().version(client.version()).sslContext(client.sslContext()).build();
+    try (var connections = new TrackerConnections(probeClient, resolver)) {
+      var probe = HttpRequest.newBuilder(target.url.resolve("/health")).timeout(timeout);
+      connections.sendUnprobedRequest(target, probe.build()).body().close();
+      return false;
+    } catch (IOException e) {
+      return e instanceof HttpTimeoutException;
     }
-    return true;
+  }
+
+  private static Duration selectProbeTimeout(HttpRequest request) {
+    long byteCount = request.bodyPublisher().map(BodyPublisher::contentLength).orElse(0L);
+    return byteCount < 0 || byteCount >= MIN_UPLOAD_BYTES ? UPLOAD_PROBE_TIMEOUT : PROBE_TIMEOUT;
   }
 
   private HttpResponse<InputStream> sendUnprobedRequest(Target target, HttpRequest request)

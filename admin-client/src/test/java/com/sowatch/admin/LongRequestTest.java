@@ -10,8 +10,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +39,40 @@ class LongRequestTest {
   void requestWaitsForATrackerThatAnswersProbes() throws IOException {
     try (HttpService service = startService(new CountDownLatch(2))) {
       assertThat(fetchResult(service.getLocalAddress().getPort())).isEqualTo("done");
+    }
+  }
+
+  @Test
+  void uploadWaitsForAProbeThatItsOwnPacketsDelay() throws IOException {
+    var probes = new CountDownLatch(1);
+    try (var service = new HttpService(new InetSocketAddress(LOOPBACK, 0), null, Role::valueOf)) {
+      service.addRoute(
+          "GET",
+          "/health",
+          Access.PUBLIC,
+          call -> {
+            Thread.sleep(Duration.ofSeconds(12));
+            probes.countDown();
+            call.sendJson("running");
+          });
+      service.addRoute(
+          "PUT",
+          "/result",
+          Access.PUBLIC,
+          call -> {
+            int byteCount = call.getRequestBody().readAllBytes().length;
+            probes.await();
+            call.sendJson(byteCount);
+          });
+      service.start();
+      var urls = List.of(URI.create("http://127.0.0.1:" + service.getLocalAddress().getPort()));
+      try (var client = new AdminClient(new AdminSettings(urls, null), () -> "")) {
+        var body = BodyPublishers.ofByteArray(new byte[200_000]);
+
+        var response = client.sendRequest("/result", request -> request.PUT(body));
+
+        assertThat(AdminClient.readJson(response, Integer.class)).isEqualTo(200_000);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.control;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,17 +36,28 @@ public record CopyPlan(long revision, List<Integer> excludedIds, List<Integer> f
         : new CopyPlan(currentRevision, excluded, failed);
   }
 
-  /** Returns whether the other members have every file, so that the excluded ones may go. */
+  /**
+   * Returns whether the other members have every file, so that the excluded ones may go. They must
+   * be in two zones, unless the members of all other zones have failed.
+   */
   boolean isComplete(ClusterView view) {
-    List<NodeReport> reports =
-        view.layout().getMemberIds().stream()
-            .filter(id -> !excludedIds.contains(id))
-            .map(view.reports()::get)
-            .toList();
-    long remainingCount =
-        view.layout().getMemberIds().stream().filter(id -> !view.isRemoving(id)).count();
-    return reports.size() >= Math.min(MIN_COPY_COUNT, remainingCount)
-        && reports.stream().allMatch(this::isCompleteIn);
+    List<Integer> remainingIds =
+        view.layout().getMemberIds().stream().filter(id -> !view.isRemoving(id)).toList();
+    List<Integer> countedIds =
+        view.layout().getMemberIds().stream().filter(id -> !excludedIds.contains(id)).toList();
+    List<Integer> liveIds = remainingIds.stream().filter(id -> !failedIds.contains(id)).toList();
+    return countedIds.size() >= Math.min(MIN_COPY_COUNT, remainingIds.size())
+        && countZones(view, countedIds) >= Math.min(MIN_COPY_COUNT, countZones(view, liveIds))
+        && countedIds.stream().map(view.reports()::get).allMatch(this::isCompleteIn);
+  }
+
+  /** A node without a zone has one of its own. */
+  private static long countZones(ClusterView view, List<Integer> nodeIds) {
+    Map<Integer, String> zones = view.layout().getZones();
+    return nodeIds.stream()
+        .<Object>map(id -> zones.containsKey(id) ? zones.get(id) : id)
+        .distinct()
+        .count();
   }
 
   /** An earlier release reports no plan, and must not block a removal during an upgrade. */

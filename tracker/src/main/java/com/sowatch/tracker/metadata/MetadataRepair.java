@@ -72,6 +72,9 @@ final class MetadataRepair {
   private volatile String lastFailure = "";
   private volatile int[] scannedIds = {};
 
+  /** The reader of the previous pass, if that ended before it had tried every pending file. */
+  private @Nullable PeerReader unfinishedReader;
+
   MetadataRepair(ControlPlane control, MetadataReplicator replicator) {
     this.control = control;
     store = replicator.getStore();
@@ -197,6 +200,8 @@ final class MetadataRepair {
   void fetchPendingFiles(Set<URI> failedUrls, BooleanSupplier isStopped)
       throws IOException, InterruptedException {
     List<MetadataFile> files = new ArrayList<>(streamPendingFiles().toList());
+    PeerReader previousReader = unfinishedReader;
+    unfinishedReader = null;
     if (files.isEmpty()) {
       return;
     }
@@ -207,6 +212,10 @@ final class MetadataRepair {
     var _ = store.requireFreeBytes();
     Queue<MetadataFile> queue = new ConcurrentLinkedQueue<>(files);
     PeerReader peers = replicator.createPeerReader(failedUrls, FETCH_TIMEOUT);
+    // Otherwise the timeout of a hung member would take the time of every pass.
+    if (previousReader != null) {
+      peers.copySilentPeers(previousReader);
+    }
     Callable<Boolean> worker =
         () -> {
           for (MetadataFile file; !isStopped.getAsBoolean() && (file = queue.poll()) != null; ) {
@@ -219,6 +228,7 @@ final class MetadataRepair {
         replicator.getExecutor().invokeAll(Collections.nCopies(workerCount, worker))) {
       NodeRpc.awaitResult(result);
     }
+    unfinishedReader = queue.isEmpty() ? null : peers;
     store.syncDirectory();
   }
 

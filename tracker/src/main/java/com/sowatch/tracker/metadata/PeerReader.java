@@ -1,6 +1,7 @@
 package com.sowatch.tracker.metadata;
 
 import com.google.common.cache.Cache;
+import com.google.common.collect.Maps;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.MetadataFile;
 import com.sowatch.http.HttpError;
@@ -51,6 +52,14 @@ final class PeerReader {
     this.optionalUrls = optionalUrls;
     this.timeout = timeout;
     this.recentFailures = recentFailures;
+  }
+
+  /** Does not ask the optional peers that have not answered {@code previous}. */
+  void copySilentPeers(PeerReader previous) {
+    failuresBySilentUrl.putAll(
+        Maps.filterKeys(
+            previous.failuresBySilentUrl,
+            url -> optionalUrls.contains(url) && previous.optionalUrls.contains(url)));
   }
 
   /** Returns null if every peer lacks an intact copy. Throws status 503 if that is unknown. */

@@ -3,6 +3,7 @@ package com.sowatch.tracker.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,20 @@ class CopyPlanTest extends ModelCluster {
     completedCopyPlans.put(0, plan);
 
     assertThat(plan.isComplete(createView())).isFalse();
+  }
+
+  @Test
+  void removalLeavesAllCopiesInOneZoneOnlyIfTheOtherZonesHaveFailed() {
+    zones.putAll(Map.of(0, "a", 1, "a", 2, "b", 3, "b"));
+    foundCluster(3, 1);
+    layout = layout.withNode(createNode(3).withState(TrackerNode.State.REMOVING));
+    deadIds.add(2);
+    for (Set<Integer> failedIds : List.of(Set.<Integer>of(), Set.of(2))) {
+      CopyPlan plan = CopyPlan.NONE.updateMembers(createView(), failedIds, 7);
+      completedCopyPlans.putAll(Map.of(0, plan, 1, plan));
+
+      assertThat(plan.isComplete(createView())).isEqualTo(failedIds.contains(2));
+    }
   }
 
   private List<Integer> planMemberIds(CopyPlan plan) {
