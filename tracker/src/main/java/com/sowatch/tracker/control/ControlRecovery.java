@@ -111,7 +111,7 @@ final class ControlRecovery {
     ControlTable.Page page;
     do {
       var request = new ControlServer.FetchRequest(copy.getRevision(), false);
-      page = rpc.callNode(sourceId, ControlServer.FETCH, request).page();
+      page = rpc.callNode(sourceId, ControlServer.BULK_FETCH, request).page();
       if (page.tableRevision() < copy.getRevision()
           || (epoch >= 0 && epoch != ControlTable.getEpoch(page.tableRevision()))) {
         throw new ReplicationException("node " + sourceId + " changed its table during a transfer");

@@ -21,6 +21,15 @@ final class ControlServer {
   static final NodeRpc.Method<FetchRequest, FetchResponse> FETCH =
       new NodeRpc.Method<>(
           "control.fetch", FetchRequest.class, FetchResponse.class, Duration.ofMillis(2_500));
+
+  /**
+   * For pages that may be large, since no revision is divided. A transfer that stalls fails within
+   * seconds, when the transport closes the silent connection.
+   */
+  static final NodeRpc.Method<FetchRequest, FetchResponse> BULK_FETCH =
+      new NodeRpc.Method<>(
+          FETCH.name(), FetchRequest.class, FetchResponse.class, Duration.ofMinutes(10));
+
   static final NodeRpc.Method<CommitRequest, Boolean> COMMIT =
       new NodeRpc.Method<>(
           "control.commit", CommitRequest.class, Boolean.class, Duration.ofSeconds(3));

@@ -484,7 +484,10 @@ public final class ControlStore implements AutoCloseable {
 
   private ControlServer.FetchResponse fetchPage(
       int nodeId, long afterRevision, boolean waitsForChange) throws InterruptedException {
+    // A long poll must notice a paused leader soon. If it times out, followMember fetches in bulk.
     return rpc.callNode(
-        nodeId, ControlServer.FETCH, new ControlServer.FetchRequest(afterRevision, waitsForChange));
+        nodeId,
+        waitsForChange && afterRevision > 0 ? ControlServer.FETCH : ControlServer.BULK_FETCH,
+        new ControlServer.FetchRequest(afterRevision, waitsForChange));
   }
 }
