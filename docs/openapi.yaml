@@ -346,7 +346,7 @@ paths:
           in: header
           description: >-
             JSON with the stored position, revocation_version and diverged_hashes, which it confirms; without it, the poll's position does.
-            An account service adds a random instance_id, and at first the previous_instance_ids that it replaces.
+            An account service adds its instance_id, and the previous_instance_ids that it replaces when it registers.
           schema: {type: string}
       x-access: account
       requestBody:

@@ -13,7 +13,7 @@ A withdrawal reaches a follower by its poll, by a request with an access pass, b
 | Entries in the titles' state log | My first plan. That log is ordered by the catalogue's sequence, which revocations do not advance |
 | **A second log of the same `TitleState` records** | Chosen. A state's id is the complement of a subject hash, and its version the sequence of the write. The query, the page and their datagrams are unchanged |
 
-`RevocationCopy` merges the states from every path with the polled list. The highest version wins, so a stale party ends no later revocation. A restore repeats versions, so a current tracker's revocation applies regardless. A current poll discards the other paths' revocations.
+`RevocationCopy` merges the states from every path with the polled list. The highest version wins, so a stale party ends no later revocation. Versions [follow the trackers' clocks](bugs/repeated-revocation-sequence.md), which may be wrong, so a current tracker's revocation applies regardless. A current poll discards the other paths' revocations.
 
 States name no subject, yet the account service must tell a revoked user from one with the same hash. A revocation covers both keys of its subject ([moved-subject-key](bugs/moved-subject-key.md)), so a subject counts as revoked when both are.
 

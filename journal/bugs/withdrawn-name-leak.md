@@ -12,6 +12,6 @@ Omitting only the name was rejected, since the status would still tell which ids
 
 Trackers still answer `TITLE_WITHDRAWN` to any credential that names a withdrawn id. That reply has no name.
 
-**Cost.** A viewer of an earlier release sends no digest. If its token is missing or unverifiable, and it reaches neither a tracker nor a server, it stops only when its pass expires.
+**Cost.** A viewer of an earlier release sends no digest: see [released-viewer-withdrawal](released-viewer-withdrawal.md).
 
 **Tests.** `FailedLoginTest`, `access/withdrawn_title_name_is_revealed`.

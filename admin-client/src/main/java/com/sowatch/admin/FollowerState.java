@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position of the stored catalogue
  * @param revocationVersion the {@link RevocationUpdate#version} of the stored revocations, or empty
- * @param instanceId random for each start of an account service, whose follower id may not be
+ * @param instanceId higher for each start of an account service, whose follower id may not be
  *     unique
- * @param previousInstanceIds in the first polls, those of earlier starts; empty if none is stored
+ * @param previousInstanceIds those of earlier starts; empty if none is stored
  * @param divergedHashes of the first stored withdrawals and deletions that the trackers lack
  */
 public record FollowerState(

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param restoredSubjects those whose revocation or undo the trackers had lost, by a follower's
  *     report
- * @param sequence counts the writes
+ * @param sequence increases with each write
  * @param storedSequence the latest write that a follower has stored, and so can return after a loss
  */
 public record RevocationStatus(

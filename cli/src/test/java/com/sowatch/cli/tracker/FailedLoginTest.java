@@ -29,6 +29,7 @@ class FailedLoginTest {
   private static IdentityProvider provider;
   private static TitleDescriptor series;
   private static Credential credential;
+  private static Credential grantedCredential;
 
   @BeforeAll
   static void startCluster() throws Exception {
@@ -37,6 +38,8 @@ class FailedLoginTest {
     String token = provider.issueToken("alice", claims -> claims.claim("sowatch_titles", "*"));
     series = fixture.awaitDescriptor(token, "series/1");
     credential = fixture.createClient(token).fetchCredential(null).credential();
+    grantedCredential = fixture.createClient(token).fetchCredential(null).credential();
+    fixture.createClient(token).fetchDescriptor("series/1", grantedCredential);
     fixture.single.runner.runCommand("title", "delete", "film");
     fixture.single.runner.runCommand("policy", "withdraw-title", "series/1");
     await()
@@ -72,6 +75,13 @@ class FailedLoginTest {
         .startsWith("410");
     assertThatThrownBy(() -> fixture.createClient("a.b.c").renewDescriptor(series, credential))
         .isInstanceOf(TitleWithdrawnException.class);
+  }
+
+  @Test
+  void renewalWithoutADigestShowsAWithdrawalToTheGrantedViewer() throws Exception {
+    assertThat(
+            fetchResponse("title=series/1&id=" + series.title().id(), grantedCredential, "a.b.c"))
+        .startsWith("410");
   }
 
   @Test

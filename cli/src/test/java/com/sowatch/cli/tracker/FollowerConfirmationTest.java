@@ -89,6 +89,21 @@ class FollowerConfirmationTest {
   }
 
   @Test
+  void restoreLeavesNoEarlierStartOfARunningAccountService() throws Exception {
+    awaitRegistrations();
+    Path backup = directory.resolve("backup.zip");
+    single.runner.runCommand("backup", backup);
+    fixture.stopAccountService();
+    fixture.startAccountService();
+    single.runner.runCommand("subject", "revoke", "alice", "--wait=90");
+    single.restoreBackup(backup);
+
+    single.runner.runCommand("subject", "revoke", "bob", "--wait=0");
+
+    await().atMost(TIMEOUT).until(this::listUnconfirmedIds, List::isEmpty);
+  }
+
+  @Test
   void withdrawalIsConfirmedOnlyOnceItIsStored() throws IOException {
     TitleDescriptor film = fixture.awaitDescriptor(fixture.provider.issueToken("alice"), "film");
     awaitRegistrations();

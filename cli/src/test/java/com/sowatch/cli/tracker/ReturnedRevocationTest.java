@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.Revocation;
 import com.sowatch.admin.RevocationPoll;
+import com.sowatch.admin.RevocationStatus;
 import com.sowatch.admin.RevocationUpdate;
 import com.sowatch.testing.ExpectedFailure;
 import java.nio.file.Path;
@@ -32,6 +33,25 @@ class ReturnedRevocationTest {
       var update = single.client.pollRevocations(new RevocationPoll("", false, lost));
 
       assertThat(update.revocations()).extracting(Revocation::subject).containsExactly("kept");
+    }
+  }
+
+  @Test
+  void writeAfterARestoreHasAHigherSequenceThanTheLostOnes(@TempDir Path directory)
+      throws Exception {
+    try (var single = new SingleTracker(directory, false)) {
+      Path backup = directory.resolve("backup.zip");
+      single.runner.runCommand("backup", backup);
+      single.runner.runCommand("subject", "revoke", "alice", "--wait=0");
+      single.runner.runCommand("subject", "revoke", "alice", "--undo");
+      long lostSequence =
+          single.client.getJson("/v1/revocations", RevocationStatus.class).sequence();
+      single.restoreBackup(backup);
+
+      single.runner.runCommand("subject", "revoke", "alice", "--wait=0");
+
+      assertThat(single.client.getJson("/v1/revocations", RevocationStatus.class).sequence())
+          .isGreaterThan(lostSequence);
     }
   }
 

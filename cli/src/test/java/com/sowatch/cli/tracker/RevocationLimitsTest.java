@@ -8,6 +8,9 @@ import com.sowatch.client.HttpAccountClient;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.RevokedSubjects;
 import com.sowatch.testing.ExpectedFailure;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,6 +65,28 @@ class RevocationLimitsTest {
 
       assertThat(single.runner.tryCommand("subject", "revoke", "alice", "--wait=0").errors())
           .contains("account-late");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("released-viewer-withdrawal")
+  void renewalWithoutADigestShowsAWithdrawalAfterARestart() throws Exception {
+    try (var fixture = new LoginFixture(directory)) {
+      HttpAccountClient client = fixture.createClient(fixture.provider.issueToken("alice"));
+      Credential credential = client.fetchCredential(null).credential();
+      int titleId = client.fetchDescriptor("film", credential).title().id();
+      fixture.single.runner.runCommand("policy", "withdraw-title", "film", "--wait=90");
+      fixture.stopAccountService();
+      fixture.startAccountService();
+      var request =
+          HttpRequest.newBuilder(
+                  fixture.service.getUri().resolve("/v1/descriptor?title=film&id=" + titleId))
+              .header("Authorization", "Bearer " + credential.toText());
+
+      try (var http = HttpClient.newHttpClient()) {
+        assertThat(http.send(request.build(), BodyHandlers.discarding()).statusCode())
+            .isEqualTo(410);
+      }
     }
   }
 

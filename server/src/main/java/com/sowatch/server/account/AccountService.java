@@ -28,7 +28,6 @@ import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.io.ServiceRequests;
 import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.server.FollowerHealth;
-import com.sowatch.server.StateDirectory;
 import com.sowatch.server.account.AccessPolicy.Entitlement;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.server.catalogue.RevocationFollower;
@@ -74,10 +73,12 @@ public final class AccountService implements AutoCloseable {
 
   private final AccountConfig config;
   private final CloseStack resources;
+  private final StateFiles stateFiles;
   private final ReloadingSecret<AccountKeys> keys;
   private final AdminClient admin;
   private final ViewerAuthenticator authenticator;
   private final AccessPolicy access;
+  private final @Nullable GrantHistory grants;
   private final CatalogueFollower catalogue;
   private final RevocationFollower revocations;
   private final LocationCache locations;
@@ -91,23 +92,24 @@ public final class AccountService implements AutoCloseable {
   private AccountService(AccountConfig config, CloseStack resources) throws IOException {
     this.config = config;
     this.resources = resources;
+    stateFiles = StateFiles.fromConfig(config);
     keys =
         new ReloadingSecret<>(Objects.requireNonNull(config.accountKeysFile()), AccountKeys::parse);
     admin = resources.push(new AdminClient(config.trackers(), this::issueOwnCredential));
     var trackers = resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
     proxies = new TrustedProxies(config.trustedProxies(), config.forwardedHeader());
     authenticator = new ViewerAuthenticator(keys::readValue, admin);
-    catalogue =
-        resources.push(
-            new CatalogueFollower(admin, findFollowerId(), resolveStateFile("catalogue")));
-    revocations = resources.push(RevocationFollower.start(admin, resolveStateFile("catalogue")));
+    Path catalogueFile = stateFiles.findPath("catalogue");
+    catalogue = resources.push(new CatalogueFollower(admin, findFollowerId(), catalogueFile));
+    revocations = resources.push(RevocationFollower.start(admin, catalogueFile));
     LoginConfig login = config.login();
     JwksCache jwks =
-        login == null ? null : resources.push(JwksCache.start(login, resolveStateFile("jwks")));
+        login == null ? null : resources.push(JwksCache.start(login, stateFiles.findPath("jwks")));
     access =
         login == null || jwks == null
             ? new PublicAccessPolicy(revocations::getSubjects)
             : new LoginAccessPolicy(login, jwks, revocations::getSubjects, admin.getClock());
+    grants = login == null ? null : new GrantHistory();
     startPolling(catalogue, revocations);
     int serviceId = new SecureRandom().nextInt();
     joinRates =
@@ -120,7 +122,7 @@ public final class AccountService implements AutoCloseable {
     locations =
         resources.push(
             new LocationCache(
-                admin, catalogue, MonotonicClock::readMs, resolveStateFile("locations")));
+                admin, catalogue, MonotonicClock::readMs, stateFiles.findPath("locations")));
     origins =
         resources.push(
             new OriginRoutes(
@@ -184,7 +186,7 @@ public final class AccountService implements AutoCloseable {
 
   private void startPolling(CatalogueFollower follower, RevocationFollower revocationFollower) {
     follower.confirmRevocations(revocationFollower);
-    follower.setInstanceIds(InstanceIds.drawId(resolveStateFile("instances")));
+    follower.setInstanceIds(InstanceIds.drawId(stateFiles.findPath("instances")));
     follower.disableResigningSpread();
     follower.startPolling(FIRST_POLL_TIMEOUT);
   }
@@ -192,15 +194,6 @@ public final class AccountService implements AutoCloseable {
   /** A wildcard or loopback address is the same on every host, so the host's name is added. */
   private String findFollowerId() {
     return "account-%s-%s".formatted(readHostName(), config.listenAddress());
-  }
-
-  /** The address tells services on one host apart. With port 0, a restart has another one. */
-  private @Nullable Path resolveStateFile(String kind) {
-    Endpoint address = config.listenAddress();
-    return address.port() == 0
-        ? null
-        : StateDirectory.resolvePath(Objects.requireNonNull(config.accountKeysFile()))
-            .resolve(".%s-%s.gz".formatted(kind, address.toString().replaceAll("[^\\w.]", "-")));
   }
 
   /** Trackers and servers judge expiries by the trackers' time. */
@@ -331,8 +324,7 @@ public final class AccountService implements AutoCloseable {
       var title = new TitleSelector(name, titleId);
       TitleRecord record = title.findRecord(catalogue);
       if (access.hasGrantedTitle(call, name)
-          || (record != null
-              && record.entry().manifestDigest().equals(call.getQueryParameter("digest")))) {
+          || (record != null && hasGrantedContent(call, viewer, record.entry().manifestDigest()))) {
         checkNotStopped(call, title);
         TitleLocation location = locations.findCachedLocation(title);
         if (location != null) {
@@ -341,6 +333,12 @@ public final class AccountService implements AutoCloseable {
       }
     }
     checkNotRevoked(viewer);
+  }
+
+  /** The parameter {@code digest} is optional, and viewers of release 0.4.0 omit it. */
+  private boolean hasGrantedContent(HttpCall call, Token viewer, String digest) {
+    return digest.equals(call.getQueryParameter("digest"))
+        || (grants != null && grants.containsGrant(viewer.peerId(), ContentTag.fromDigest(digest)));
   }
 
   /** Without trackers, only servers can tell that a revocation was undone. */
@@ -388,15 +386,15 @@ public final class AccountService implements AutoCloseable {
     long expiryEpochSecond =
         Math.min(
             viewer.expiryEpochSecond(), readTime().plus(AccessPass.MAX_VALIDITY).getEpochSecond());
+    ContentTag tag = ContentTag.fromDigest(entry.manifestDigest());
+    if (grants != null) {
+      grants.recordGrant(viewer.peerId(), tag);
+    }
     AccessPass pass =
         keys.readValue()
             .getAccessKeys()
             .createSigner()
-            .signPass(
-                viewer.peerId(),
-                entry.title().id(),
-                ContentTag.fromDigest(entry.manifestDigest()),
-                expiryEpochSecond);
+            .signPass(viewer.peerId(), entry.title().id(), tag, expiryEpochSecond);
     var descriptor =
         new TitleDescriptor(
             entry.name(),

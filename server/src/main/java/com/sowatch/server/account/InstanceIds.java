@@ -16,13 +16,18 @@ final class InstanceIds {
   /** The trackers may have missed some starts. */
   private static final int MAX_ID_COUNT = 32;
 
+  /** An id has the time of its start above these bits. */
+  private static final int RANDOM_BITS = 20;
+
   private record Content(List<String> ids) {}
 
   private InstanceIds() {}
 
   /** Returns a new id, followed by those that are stored at {@code path}. */
   static List<String> drawId(@Nullable Path path) {
-    String newId = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    long randomBits = new SecureRandom().nextLong(1L << RANDOM_BITS);
+    String newId =
+        HexFormat.of().toHexDigits(System.currentTimeMillis() << RANDOM_BITS | randomBits);
     if (path == null) {
       return List.of(newId);
     }

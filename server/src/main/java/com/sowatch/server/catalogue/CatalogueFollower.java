@@ -282,7 +282,7 @@ public final class CatalogueFollower implements AutoCloseable {
         stored == null ? null : stored.position(),
         revocationVersion.get(),
         ids.isEmpty() ? null : ids.getFirst(),
-        ids.isEmpty() || confirmedPollNumber > 0 ? null : ids.subList(1, ids.size()),
+        ids.isEmpty() ? null : ids.subList(1, ids.size()),
         stored == null ? null : hashDivergedWithdrawals(stored));
   }
 

@@ -108,11 +108,7 @@ public final class FollowerRegistry {
   void recordPoll(String followerId, FollowerState state, InetAddress address)
       throws InterruptedException {
     var poll = new Poll(followerId, state, address.getHostAddress());
-    // Only the first poll names the instances that it replaces.
-    unsavedPolls.merge(
-        poll.formatKey(),
-        poll,
-        (old, added) -> old.state.previousInstanceIds() == null ? added : old);
+    unsavedPolls.put(poll.formatKey(), poll);
     long deadlineNs = System.nanoTime() + REGISTRATION_TIMEOUT.toNanos();
     while (store.getValue(poll.formatKey()) == null
         && store.isFollowingLeader()
@@ -264,8 +260,9 @@ public final class FollowerRegistry {
   }
 
   /**
-   * Returns the keys of the process's earlier starts. One that has stored none replaces those at
-   * its address. A replaced instance that still runs registers again with its next poll.
+   * Returns the keys of the process's earlier starts, which it replaces whenever it registers, also
+   * after a restore. One that has stored none replaces the older instances at its address. A
+   * replaced instance that still runs registers again with its next poll.
    */
   private List<String> findReplacedKeys(Poll poll) {
     if (poll.state.instanceId() == null) {
@@ -277,12 +274,12 @@ public final class FollowerRegistry {
       keys.add(plainKey); // Release 0.4.0 has no instance ids.
     }
     List<String> previousIds = poll.state.previousInstanceIds();
-    if (previousIds != null) {
+    if (previousIds != null && store.getValue(poll.formatKey()) == null) {
       readInstances(poll.followerId)
           .forEach((key, entry) -> {
             boolean isPrevious =
                 previousIds.isEmpty()
-                    ? poll.address.equals(entry.address)
+                    ? poll.address.equals(entry.address) && key.compareTo(poll.formatKey()) < 0
                     : previousIds.contains(key.substring(plainKey.length() + 1));
             if (isPrevious && !key.equals(poll.formatKey())) {
               keys.add(key);

@@ -336,9 +336,13 @@ public final class Revocations {
     }
   }
 
-  /** Returns the new sequence. */
+  /**
+   * Returns the new sequence. It is at least the time, so that a write after a restore exceeds the
+   * lost ones, which followers compare with it while they reach no tracker.
+   */
   private static long advanceHead(ControlStore.Draft draft) {
-    long sequence = parseHead(draft.getValue(HEAD_KEY)).sequence + 1;
+    long sequence =
+        Math.max(parseHead(draft.getValue(HEAD_KEY)).sequence + 1, System.currentTimeMillis());
     draft.putValue(HEAD_KEY, Json.toText(new Head(sequence, UUID.randomUUID().toString())));
     return sequence;
   }
