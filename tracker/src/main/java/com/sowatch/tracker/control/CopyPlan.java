@@ -48,7 +48,7 @@ public record CopyPlan(long revision, List<Integer> excludedIds, List<Integer> f
     List<Integer> liveIds = remainingIds.stream().filter(id -> !failedIds.contains(id)).toList();
     return countedIds.size() >= Math.min(MIN_COPY_COUNT, remainingIds.size())
         && countZones(view, countedIds) >= Math.min(MIN_COPY_COUNT, countZones(view, liveIds))
-        && countedIds.stream().map(view.reports()::get).allMatch(this::isCompleteIn);
+        && countedIds.stream().allMatch(id -> isCompleteIn(view.reports().get(id)));
   }
 
   /** A node without a zone has one of its own. */

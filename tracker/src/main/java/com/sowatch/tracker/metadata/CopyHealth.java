@@ -22,6 +22,8 @@ public final class CopyHealth {
           "node.copies", Long.class, NodeCopies.class, PASS_TIMEOUT.plusSeconds(1));
 
   /**
+   * The state of all copies.
+   *
    * @param isCopying whether a file has too few copies, so that no tracker may be replaced
    * @param hasLostManifest whether a title cannot play until it is published again
    */
