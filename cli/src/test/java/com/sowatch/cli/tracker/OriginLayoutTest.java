@@ -129,7 +129,9 @@ class OriginLayoutTest {
   @Test
   void playlistThatIsNamedByTheEntrysPathAndAQueryIsRefused() {
     textsByName.put(
-        "index.m3u8", formatMaster("index.m3u8?track=video") + "#EXT-X-MEDIA:URI=\"a.m3u8\"");
+        "index.m3u8",
+        formatMaster("index.m3u8?track=video")
+            + "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"a.m3u8\"");
     textsByName.put("a.m3u8", formatMedia("1.ts"));
 
     assertThat(publishTitle("self", "/index.m3u8")).contains("different queries");
@@ -213,6 +215,77 @@ class OriginLayoutTest {
         url -> url.getPath().endsWith(".ts") && requestCount.incrementAndGet() % 3 == 0 ? 429 : 200;
 
     assertThat(publishTitle("throttled", "/index.m3u8")).isEmpty();
+  }
+
+  @Test
+  void segmentThatIsAlwaysThrottledFailsTheCommand() {
+    textsByName.put("index.m3u8", formatMedia("1.ts", "2.ts"));
+    var requestCount = new AtomicInteger();
+    // Request 0 is the sample. Request 12 ends a command that retries without a limit.
+    statusSelector =
+        url ->
+            url.getPath().endsWith("2.ts") && requestCount.getAndIncrement() % 12 != 0 ? 503 : 200;
+
+    assertThat(publishTitle("unavailable", "/index.m3u8")).contains("HTTP status 503");
+    assertThat(requestCount).hasValueLessThan(12);
+  }
+
+  @Test
+  void relativeReferenceMayHaveAColon() throws IOException {
+    textsByName.put("index.m3u8", formatMedia("2024-01-01T10:00:00.ts", "a_10:00:04.ts?t=1"));
+
+    assertThat(publishTitle("colon", "/index.m3u8")).isEmpty();
+
+    assertThat(readFile(viewer.openTitle("colon").getFiles(), "a_10:00:04.ts"))
+        .isEqualTo(getContent(URI.create("/a_10:00:04.ts")));
+  }
+
+  @Test
+  void queryThatSelectsSegmentsIsRefusedAlsoIfPlaylistsRequireIt() {
+    textsByName.put("index.m3u8", formatMaster("a.m3u8"));
+    textsByName.put("a.m3u8", formatMedia("1.ts"));
+    statusSelector = url -> url.getPath().endsWith(".m3u8") && url.getQuery() == null ? 403 : 200;
+
+    assertThat(publishTitle("protected", "/index.m3u8?token=1")).isEmpty();
+    assertThat(publishTitle("german", "/index.m3u8?token=1&language=de")).contains("not the same");
+  }
+
+  @Test
+  void lastTemplateSegmentIsFoundBehindARedirectThatSignsEachFile() throws IOException {
+    textsByName.put(
+        "index.mpd",
+        """
+        <MPD mediaPresentationDuration="PT4.01S"><Period><AdaptationSet><Representation>
+        <SegmentTemplate duration="2" media="$Number$.ts"/>
+        </Representation></AdaptationSet></Period></MPD>
+        """);
+    redirector = url -> replaceInUrl(url, "/front/(.*)", "/bucket/$1?signature=1");
+    statusSelector = url -> url.getQuery() == null || url.getPath().endsWith("4.ts") ? 404 : 200;
+
+    assertThat(publishTitle("template", "/front/index.mpd")).isEmpty();
+
+    assertThat(readFile(viewer.openTitle("template").getFiles(), "3.ts"))
+        .isEqualTo(getContent(URI.create("/bucket/3.ts")));
+  }
+
+  @Test
+  void typedKeyMayEndInANewline() {
+    textsByName.put("index.m3u8", formatMedia("#EXT-X-KEY:METHOD=AES-128,URI=\"key\"\n1.ts"));
+    textsByName.put("key", "123456789012345\n");
+
+    assertThat(publishTitle("typed-key", "/index.m3u8")).isEmpty();
+  }
+
+  @Test
+  void longCommentMayPrecedeSubtitlesButHidesNoPage() {
+    String comment = "<!-- " + "Licensed under these terms. ".repeat(50) + "-->\n";
+    textsByName.put("subtitles.m3u8", formatMedia("1.ttml"));
+    textsByName.put("1.ttml", comment + "<tt><head/><body/></tt>");
+    textsByName.put("page.m3u8", formatMedia("2.ttml"));
+    textsByName.put("2.ttml", comment + "<html><head/><body/></html>");
+
+    assertThat(publishTitle("subtitles", "/subtitles.m3u8")).isEmpty();
+    assertThat(publishTitle("page", "/page.m3u8")).contains("an HTML page");
   }
 
   /** Returns the name of the entry playlist. */

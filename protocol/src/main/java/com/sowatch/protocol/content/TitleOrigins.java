@@ -42,6 +42,10 @@ public record TitleOrigins(List<URI> urls, List<String> allowedHosts) {
       Pattern.compile(
           "(?s)(?!.*\\p{Cntrl})((?:(?:[A-Za-z][A-Za-z0-9+.-]*:)?//[^/?#]*)?)([^?#]*)(.*)");
 
+  /** A first path segment with a colon, in which {@link URI} would see an invalid scheme. */
+  private static final Pattern COLON_PATH_PATTERN =
+      Pattern.compile("(?![A-Za-z][A-Za-z0-9+.-]*:)[^/?#]*:");
+
   public TitleOrigins {
     if (urls == null || urls.stream().anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException("urls must be an array of URLs");
@@ -97,7 +101,8 @@ public record TitleOrigins(List<URI> urls, List<String> allowedHosts) {
 
   /** Resolves a playlist's reference or a redirect as a browser does, and drops its fragment. */
   public static URI resolveReference(URI base, String reference) {
-    URI target = parseUrl(reference.split("#", 2)[0]);
+    String prefix = COLON_PATH_PATTERN.matcher(reference).lookingAt() ? "./" : "";
+    URI target = parseUrl(prefix + reference.split("#", 2)[0]);
     if (target.isOpaque()) {
       return target;
     }

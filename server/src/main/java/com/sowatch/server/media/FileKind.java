@@ -66,7 +66,7 @@ enum FileKind {
     // Subtitles in XML may begin with a comment that is longer than the sample.
     boolean isExpected =
         this == KEY
-            ? TEXT_KEY_PATTERN.matcher(content).matches()
+            ? sample.byteCount() == 16 || TEXT_KEY_PATTERN.matcher(content).matches()
             : content.startsWith("<?xml") || sample.byteCount() > MAX_PLAIN_ERROR_BYTES;
     return isExpected ? Optional.empty() : Optional.of("text");
   }

@@ -4,6 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.protocol.io.Json;
 import com.sowatch.server.media.TitleBuilder.Rendition;
+import io.lindstrom.m3u8.model.AlternativeRendition;
+import io.lindstrom.m3u8.model.ByteRange;
+import io.lindstrom.m3u8.model.MasterPlaylist;
+import io.lindstrom.m3u8.model.MediaPlaylist;
+import io.lindstrom.m3u8.model.MediaSegment;
+import io.lindstrom.m3u8.model.SegmentMap;
+import io.lindstrom.m3u8.model.Variant;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -13,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
@@ -99,8 +107,7 @@ final class HlsReader {
         throw new IOException("the first line is not #EXTM3U, so the file is no HLS playlist");
       }
       if (!MASTER_PATTERN.matcher(text).find()) {
-        checkMediaPlaylist(lines);
-        HlsSegments.addSegments(directory, builder.addRendition(), path, lines);
+        addSegments(path, lines);
       } else if (isEntry) {
         addRenditions(path, lines);
       } else {
@@ -108,7 +115,7 @@ final class HlsReader {
       }
       addAttributeFiles(path, lines);
     } catch (IOException | RuntimeException e) {
-      // Limits and the JSON parser report bad input with unchecked exceptions.
+      // Limits and the parsers report bad input with unchecked exceptions.
       throw new IOException(
           "in " + PackageDirectory.quoteText(path) + ": " + PackageReader.describeFailure(e), e);
     }
@@ -149,28 +156,48 @@ final class HlsReader {
   }
 
   private void addRenditions(String path, List<String> lines) throws IOException {
-    List<String> uris = new ArrayList<>(lines.stream().filter(HlsReader::isUriLine).toList());
-    if (lines.stream().filter(line -> MASTER_PATTERN.matcher(line).find()).count() > uris.size()) {
+    if (lines.stream().filter(line -> MASTER_PATTERN.matcher(line).find()).count()
+        > lines.stream().filter(HlsReader::isUriLine).count()) {
       throw new IOException("an #EXT-X-STREAM-INF has no URI, so the playlist is incomplete");
     }
-    for (String line : lines) {
-      if (line.startsWith("#EXT-X-MEDIA:")) {
-        uris.addAll(listAttributeUris(line));
-      }
+    MasterPlaylist master = HlsParser.parseMasterPlaylist(lines);
+    List<String> uris = new ArrayList<>(master.variants().stream().map(Variant::uri).toList());
+    for (AlternativeRendition rendition : master.alternativeRenditions()) {
+      rendition.uri().ifPresent(uris::add);
     }
     for (String uri : uris) {
       readPlaylist(directory.resolveReference(path, uri), false);
     }
   }
 
-  private static void checkMediaPlaylist(List<String> lines) throws IOException {
+  private void addSegments(String path, List<String> lines) throws IOException {
     if (lines.stream().noneMatch(HlsReader::isUriLine)) {
       throw new IOException(NO_MEDIA_MESSAGE);
     }
+    MediaPlaylist playlist = HlsParser.parseMediaPlaylist(lines);
     // The type VOD is no substitute, since a truncated playlist has it too.
-    if (!lines.contains("#EXT-X-ENDLIST")) {
+    if (playlist.ongoing()) {
       throw new IOException("#EXT-X-ENDLIST is missing, so the playlist is live or incomplete");
     }
+    Rendition rendition = builder.addRendition();
+    long endOffset = 0;
+    for (MediaSegment segment : playlist.mediaSegments()) {
+      if (segment.segmentMap().isPresent()) {
+        SegmentMap map = segment.segmentMap().get();
+        rendition.addHead(
+            directory.resolveReference(path, map.uri()), getEndOffset(map.byteRange(), 0));
+      }
+      String segmentPath = directory.resolveReference(path, segment.uri());
+      endOffset = getEndOffset(segment.byteRange(), endOffset);
+      if (!segment.gap()) {
+        long startOffset = endOffset - segment.byteRange().map(ByteRange::length).orElse(0L);
+        rendition.addSegment(segmentPath, startOffset, endOffset, segment.duration());
+      }
+    }
+  }
+
+  private static long getEndOffset(Optional<ByteRange> range, long previousEndOffset) {
+    return range.map(value -> value.offset().orElse(previousEndOffset) + value.length()).orElse(0L);
   }
 
   private static boolean isUriLine(String line) {
@@ -221,7 +248,7 @@ final class HlsReader {
     }
   }
 
-  static List<String> listAttributeUris(String line) {
+  private static List<String> listAttributeUris(String line) {
     if (!line.startsWith("#EXT") || line.startsWith("#EXTINF")) {
       return List.of();
     }

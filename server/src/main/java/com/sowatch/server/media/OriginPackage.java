@@ -146,6 +146,10 @@ public final class OriginPackage implements PackageFiles {
 
   @Override
   public boolean containsFile(String path) throws IOException {
+    // Only that redirect may supply the file's token.
+    if (requests.isRedirectedToMedia(path, getPlayerUrl(path))) {
+      return true;
+    }
     try {
       URI url = reader.addPublishedQuery(getPlayerUrl(path));
       return FileKind.MEDIA.findMismatch(reader.readSample(url)).isEmpty();

@@ -2,6 +2,7 @@ package com.sowatch.server.media;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.Files;
 import com.sowatch.protocol.OriginFiles;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.TitleOrigins;
@@ -17,6 +18,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /**
@@ -31,8 +34,11 @@ final class PlayerRequests {
 
   private final OriginReader reader;
 
-  /** Whether the origin has refused a request without the published query, which is a token. */
-  private volatile boolean needsPublishedQuery;
+  /**
+   * The groups of files that the origin has refused without the published query, which is a token.
+   * It may protect only some, such as playlists or keys.
+   */
+  private final Set<String> protectedGroups = ConcurrentHashMap.newKeySet();
 
   PlayerRequests(OriginReader reader) {
     this.reader = reader;
@@ -51,7 +57,7 @@ final class PlayerRequests {
       if (file.isPresent()) {
         return file.get();
       }
-      needsPublishedQuery = true;
+      protectedGroups.add(formatGroup(playerUrl));
     }
     try {
       return reader.readFile(url, FileIndex.MAX_ENCODED_BYTES);
@@ -81,7 +87,7 @@ final class PlayerRequests {
     if (shouldTryWithoutQuery(url, playerUrl)) {
       Optional<Boolean> differs = differsAt(playerUrl, sample);
       if (differs.isEmpty()) {
-        needsPublishedQuery = true;
+        protectedGroups.add(formatGroup(playerUrl));
       } else if (differs.get()) {
         throw new IOException(
             PackageDirectory.quoteText(path)
@@ -110,6 +116,15 @@ final class PlayerRequests {
     return true;
   }
 
+  /** Returns whether the viewers' request is redirected to a media file at the player's path. */
+  boolean isRedirectedToMedia(String path, URI playerUrl) throws IOException {
+    URI viewerUrl = TitleOrigins.resolveFile(reader.getUrl(), path);
+    return !hasEqualPath(playerUrl, viewerUrl)
+        && findMedia(viewerUrl)
+            .filter(each -> hasEqualPath(each.finalUrl(), playerUrl))
+            .isPresent();
+  }
+
   /** Returns nothing if the origin refuses the request, or answers it with an error body. */
   Optional<Sample> findSample(URI url) throws IOException {
     try {
@@ -122,7 +137,14 @@ final class PlayerRequests {
 
   /** A player does not send the published query, which may select another file. */
   private boolean shouldTryWithoutQuery(URI url, URI playerUrl) {
-    return !url.equals(playerUrl) && !needsPublishedQuery && !reader.signsEachFile();
+    return !url.equals(playerUrl)
+        && !protectedGroups.contains(formatGroup(playerUrl))
+        && !reader.signsEachFile();
+  }
+
+  /** The files of a group have the same directory and extension. */
+  private static String formatGroup(URI url) {
+    return TitleOrigins.getDirectoryPath(url) + "*." + Files.getFileExtension(url.getRawPath());
   }
 
   private Sample readDirectSample(String path, URI url, URI viewerUrl) throws IOException {

@@ -1,5 +1,7 @@
 package com.sowatch.server.origin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sowatch.protocol.OriginFiles;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleOrigins;
@@ -14,12 +16,16 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /** Reads one title's files from the origin of one published URL. Thread-safe. */
 public final class OriginReader {
   private static final Duration SIGNATURE_VALIDITY = Duration.ofHours(1);
   private static final int SAMPLE_BYTES = 1_024;
+  private static final int COMMENTED_SAMPLE_BYTES = 16 << 10;
+  private static final Pattern LEADING_COMMENT_PATTERN = Pattern.compile("\\uFEFF?\\s*<!--");
 
   /** {@code finalUrl} is the URL after any redirects. */
   public record WholeFile(URI finalUrl, ByteBuffer bytes) {}
@@ -89,9 +95,18 @@ public final class OriginReader {
 
   /** By a range request, since a presigned URL does not allow HEAD. */
   public Sample readSample(URI fileUrl) throws IOException {
+    Sample sample = readSample(fileUrl, SAMPLE_BYTES);
+    // The root element, which tells subtitles from a page, may follow a long comment.
+    return sample.byteCount() > SAMPLE_BYTES
+            && LEADING_COMMENT_PATTERN.matcher(UTF_8.decode(sample.start().duplicate())).lookingAt()
+        ? readSample(fileUrl, COMMENTED_SAMPLE_BYTES)
+        : sample;
+  }
+
+  private Sample readSample(URI fileUrl, int maxBytes) throws IOException {
     return retrier.repeatRead(() -> {
       try (OriginRequest request = client.createRequest(signUrl(fileUrl))) {
-        byte[] start = request.readStart(SAMPLE_BYTES);
+        byte[] start = request.readStart(maxBytes);
         if (request.getFileLength() < 0) {
           throw new OriginException(
               OriginException.Fault.NO_RANGES, url, "gives no file length in Content-Range");
@@ -112,10 +127,14 @@ public final class OriginReader {
 
   /** Returns unverified bytes of the title that {@code files} hold. */
   public byte[] readRange(OriginFiles files, long offset, int length) throws IOException {
-    return retrier.repeatRead(() ->
-        retrier.isThrottled()
-            ? readEachFile(files, offset, offset + length)
-            : readOnce(files, offset, offset + length));
+    // readEachFile has its own attempts. Repeating it would never end, since its successes reset
+    // them.
+    Optional<byte[]> bytes =
+        retrier.repeatRead(() ->
+            retrier.isThrottled()
+                ? Optional.empty()
+                : Optional.of(readOnce(files, offset, offset + length)));
+    return bytes.isPresent() ? bytes.get() : readEachFile(files, offset, offset + length);
   }
 
   /** Returns the verified piece. {@code files} are the manifest's. */

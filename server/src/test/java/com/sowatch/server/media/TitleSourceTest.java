@@ -269,6 +269,9 @@ class TitleSourceTest extends PackageFixture {
           a.m3u8 | #EXTM3U;#EXT-X-VERSION:3; | no variant
           a.m3u8 | #EXTM3U;#EXT-X-STREAM-INF:BANDWIDTH=1 | has no URI
           a.m3u8 | #EXTM3U;#EXTINF:long,;1.ts;#EXT-X-ENDLIST | #EXTINF has 'long'
+          a.m3u8 | #EXTM3U;#EXTINF:1,;1.ts;#EXT-X-ENDLIST | targetDuration
+          a.m3u8 | #EXTM3U;#EXT-X-STREAM-INF:BANDWIDTH=1;b.m3u8;#EXTINF:1,;1.ts | Unexpected URI
+          a.m3u8 | #EXTM3U;#EXT-X-STREAM-INF:BANDWIDTH=1;b.m3u8;#EXT-X-MEDIA:TYPE=AUDIO,GRO | groupId
           a.mpd | <MPD type="dynamic"/> | live or incomplete
           a.mpd | <!DOCTYPE MPD [<!ENTITY e SYSTEM "../secret">]><MPD>&e</MPD> | DOCTYPE
           a.mpd | <MPD><Location>x</Location></MPD> | outside the published
@@ -299,6 +302,24 @@ class TitleSourceTest extends PackageFixture {
     writeFiles(10, "1.ts");
 
     assertThat(listPathsInPieces(publishDirectory())).containsExactly("1.ts");
+  }
+
+  @Test
+  void attributeMayHaveAFormThatOnlyPlayersKnow() throws IOException {
+    writeText(
+        "master.m3u8",
+        """
+        #EXTM3U
+        #EXT-X-SESSION-KEY:METHOD=AES-256,URI="https://keys.invalid/k"
+        #EXT-X-MEDIA:TYPE=audio,GROUP-ID="a",NAME="a, b",DEFAULT=yes,X-ICON-URI="icon",URI="b.m3u8"
+        #EXT-X-STREAM-INF:BANDWIDTH=1.5, RESOLUTION=wide
+        a.m3u8
+        """);
+    writePlaylist("a.m3u8", "#EXTINF:1,\n1.ts");
+    writePlaylist("b.m3u8", "#EXTINF:1,\n2.ts");
+    writeFiles(10, "1.ts", "2.ts", "icon");
+
+    assertThat(listPathsInPieces(publishDirectory())).containsExactly("1.ts", "2.ts");
   }
 
   @Test
