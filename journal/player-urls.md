@@ -18,6 +18,6 @@
 - I first compared only the first KiB with and without the published query, to read a title once. The generated test, whose files differ in their last byte, failed. It then found that the comparison was skipped after a redirect.
 - Correct relative references were not enough. ffmpeg resolves a nested relative `BaseURL` against the MPD, so 5 of 48 generated titles played from the origin and not through Sowatch. `BaseUrlMerger` now leaves one base URL in each such chain. Only those MPDs are serialized again, and get a new digest.
 
-**Cost.** A title is read twice if its published URL has a query that the origin does not require. An origin that does require it refuses up to 32 requests. Each playlist is read twice, and each file's first KiB once more.
+**Cost.** A title is read twice if its published URL has a query that the origin does not require. An origin that does require it refuses up to 32 requests for each directory and extension. Each playlist is read twice, and each file's first KiB once more.
 
 **Tests.** `OriginLayoutTest` generates 100 layouts, and compares a player of 20 lines on the origin and through a viewer. The system test `origins/random_layouts` does so with ffmpeg, as separate processes.

@@ -6,6 +6,6 @@ Found by a model testing cases from other projects' bug reports. `#EXT-X-TARGETD
 
 **Cause.** m3u8-parser converts every tag strictly, also those that Sowatch does not use.
 
-**Fix.** `HlsSegments` reads only the tags that locate or time a segment, and its errors name the tag. The library is gone.
+**Fix.** `HlsParser` gives the library only the values that locate or time a file. A first fix removed the library, which caused [unchecked-playlist-structure](unchecked-playlist-structure.md).
 
 **Test.** `TitleSourceTest.tagMayHaveAFormThatOnlyPlayersKnow`, and the system test `field/playlist_number_formats`.

@@ -1,6 +1,6 @@
 # second-format: a second format in a subdirectory is not published
 
-Status: fixed
+Status: open
 
 Found by a model testing publishing. With `manifest.mpd` and `hls/master.m3u8`, `publish` exits with 0, and the title has no HLS.
 
