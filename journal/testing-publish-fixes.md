@@ -17,6 +17,7 @@ All are fixed. Each showed once with separate processes and once in its JUnit te
 ## What held
 
 - 18 system tests of origins and playlists passed before these fixes, among them the script of each fixed bug that has one.
+- 15 runs of system tests and the comparison below passed again after them.
 - Both releases published 11 titles from nginx: ffmpeg's TS with AES-128, single-file fMP4, WebVTT, TTML, DASH timelines, templates and indexed files, and WebM. None was taken for an error page, and 10 kept their digest. The other had an absolute `BaseURL` above a relative one.
 - ffmpeg got the origin's video packets for four of them through the viewers of both releases.
 - The first fixes' new cases in `OriginLayoutTest`, `TitleSourceTest`, `SharedFileTest`, `OriginSignerTest` and `OriginClientTest` fail on 92c502a9. Only `redirectThatSignsEachFileIsFollowed` passes there, as a guard against a regression should. `FileKindTest` and `PlaylistRewriterTest` need new classes.
