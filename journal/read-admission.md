@@ -26,3 +26,15 @@ Real processes on shaped loopback, one run each.
 |---|---|---|
 | A segment beside six other readers, 20 Mbit/s | Failed after 60 s | At most 4.9 s |
 | A seek beside an open connection, 1 Mbit/s | 17 s | 1.4 s |
+
+## Cost
+Sharing gives every read its first byte early, and ends most of them later. These are [a tester's](testing-viewer-fixes.md) runs, one each, beside 92c502a9 on a link with a queue of 32 kB.
+
+| Case | 92c502a9 | Now |
+|---|---|---|
+| Six reads of 700 kB, 1 Mbit/s | End after 12 to 38 s | 28 to 39 s |
+| Four reads of 100 kB, 0.25 Mbit/s | 7 to 21 s | 23 to 27 s |
+| Twelve reads of 100 kB, 0.25 Mbit/s | Ten in 40 to 63 s, and two fail | All in 51 to 95 s |
+| 0.8 Mbit/s of playback beside an open connection, 1 Mbit/s | Starts after 17 s | Starts after 4 s, and stalls for 11 s |
+
+At 0.25 Mbit/s the last read also ends later, for a reason that has not been traced. Fewer overlapping transfers on such a link have not been tried.

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,13 +30,19 @@ final class CacheWriter {
    *
    * @param lostPieces cached pieces whose files have vanished
    * @param diskBytes what the cache may occupy of its disk
+   * @param lateResult the eventual result of a write that has timed out
    */
-  record Result(boolean isVerified, boolean isStored, List<PieceId> lostPieces, long diskBytes) {}
+  record Result(
+      boolean isVerified,
+      boolean isStored,
+      List<PieceId> lostPieces,
+      long diskBytes,
+      @Nullable CompletableFuture<Result> lateResult) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheWriter.class);
   private static final int LIMIT_STEP_DIVISOR = 64;
 
-  /** No reader waits longer for a write, since the disk may hang. */
+  /** No reader waits longer for one write, since the disk may hang. */
   static final int WRITE_TIMEOUT_MS = 3_000;
 
   private final PieceCache cache;
@@ -48,6 +56,9 @@ final class CacheWriter {
   private final List<PieceId> pendingPieces = new ArrayList<>();
 
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
+
+  /** The latest result of {@link #limitWait}. */
+  private CompletableFuture<?> lastWait = lastTask;
 
   /** The latest write that has timed out. No piece is written until it ends. */
   private volatile CompletableFuture<?> overdueTask = lastTask;
@@ -76,29 +87,40 @@ final class CacheWriter {
   CompletableFuture<Result> verifyAndStore(PieceId id, Manifest manifest, byte[] bytes) {
     pendingPieces.add(id);
     long knownDiskBytes = diskBytes;
-    Supplier<Result> verifier =
-        () ->
+    Function<@Nullable CompletableFuture<Result>, Result> verifier =
+        lateResult ->
             new Result(
                 manifest.matchesPiece(id.piece(), ByteBuffer.wrap(bytes)),
                 false,
                 List.of(),
-                knownDiskBytes);
+                knownDiskBytes,
+                lateResult);
     if (!overdueTask.isDone()) {
-      return CompletableFuture.supplyAsync(verifier);
+      return CompletableFuture.supplyAsync(() -> verifier.apply(null));
     }
-    return limitWait(submitStore(id, manifest, bytes), verifier);
+    CompletableFuture<Result> task = submitStore(id, manifest, bytes);
+    return limitWait(task, () -> verifier.apply(task.exceptionally(error -> verifier.apply(null))));
   }
 
-  /** Returns the result of {@code task}, or that of {@code fallback} if it fails or times out. */
+  /**
+   * Returns the result of {@code task}, or that of {@code fallback} if it fails or times out. The
+   * timeout starts at the end of the previous write, since a queue does not show a hung disk.
+   */
   private <T> CompletableFuture<T> limitWait(CompletableFuture<T> task, Supplier<T> fallback) {
-    return task.copy()
-        .orTimeout(WRITE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-        .exceptionallyAsync(error -> {
-          overdueTask = task;
-          logWriteFailure(
-              task.isDone() ? error.toString() : "a write took over " + WRITE_TIMEOUT_MS + " ms");
-          return fallback.get();
-        });
+    CompletableFuture<T> result =
+        lastWait
+            .handle((ignoredValue, ignoredError) -> overdueTask.isDone() ? WRITE_TIMEOUT_MS : 0)
+            .thenCompose(timeoutMs -> task.copy().orTimeout(timeoutMs, TimeUnit.MILLISECONDS))
+            .exceptionallyAsync(error -> {
+              overdueTask = task;
+              logWriteFailure(
+                  task.isDone()
+                      ? error.toString()
+                      : "a write took over " + WRITE_TIMEOUT_MS + " ms");
+              return fallback.get();
+            });
+    lastWait = result;
+    return result;
   }
 
   private CompletableFuture<Result> submitStore(PieceId id, Manifest manifest, byte[] bytes) {
@@ -122,7 +144,7 @@ final class CacheWriter {
         }
       }
       return new Result(
-          isVerified, isStored, lostPieces, cache.computeDiskBytes(manifest.getPieceBytes()));
+          isVerified, isStored, lostPieces, cache.computeDiskBytes(manifest.getPieceBytes()), null);
     });
   }
 
@@ -152,6 +174,11 @@ final class CacheWriter {
     long manifestBytes =
         cache.countManifestBytes(id -> id != playedTitleId && inventory.containsTitle(id));
     return cacheBytes - manifestBytes / playedPieceBytes * playedPieceBytes;
+  }
+
+  /** Keeps the file of a piece that is being stored until one more {@link #endStore}. */
+  void extendStore(PieceId id) {
+    pendingPieces.add(id);
   }
 
   void endStore(PieceId id) {

@@ -66,6 +66,7 @@ interface DownloadEnvironment extends ViewerEnvironment {
 
   @Override
   default boolean isPieceStored(Transfer transfer) {
-    return PieceTransfers.getFetch(transfer).isPieceStored;
+    CacheWriter.Result result = PieceTransfers.getFetch(transfer).storeResult;
+    return result != null && result.isStored();
   }
 }

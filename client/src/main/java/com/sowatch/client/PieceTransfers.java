@@ -60,8 +60,9 @@ final class PieceTransfers {
     private byte[] verifiedBytes = new byte[0];
     @Nullable CorruptBlock corruptBlock;
     boolean isPieceComplete;
-    boolean wasStoreTried;
-    boolean isPieceStored;
+
+    /** Null unless the complete piece has been passed to the cache. */
+    CacheWriter.@Nullable Result storeResult;
 
     private Fetch(
         Download download, Supplier<@Nullable Manifest> manifest, @Nullable BlockCache blocks) {
@@ -298,8 +299,7 @@ final class PieceTransfers {
   private void finishStore(Transfer transfer, PieceId id, CacheWriter.Result result, long nowMs) {
     cacheWriter.applyResult(result);
     Fetch fetch = getFetch(transfer);
-    fetch.isPieceStored = result.isStored();
-    fetch.wasStoreTried = true;
+    fetch.storeResult = result;
     if (!result.isVerified() && fetch.blocks != null) {
       fetch.blocks.removePiece(id.piece());
     }

@@ -138,8 +138,10 @@ final class Playback implements BlockCache.Host {
     if (complete != null) {
       complete.isAccepted = true;
     }
-    if (fetch.wasStoreTried) {
-      reads.onPieceAccepted(transfer.getPiece(), fetch.getVerifiedBytes(), fetch.isPieceStored);
+    CacheWriter.Result result = fetch.storeResult;
+    if (result != null) {
+      reads.onPieceAccepted(transfer.getPiece(), fetch.getVerifiedBytes(), result.isStored());
+      awaitLateStore(new PieceId(title.getTitle().id(), transfer.getPiece()), result);
     }
   }
 
@@ -186,6 +188,26 @@ final class Playback implements BlockCache.Host {
       if (result.isStored()) {
         inventory.addPieces(id.titleId(), id.piece(), id.piece() + 1);
       }
+      awaitLateStore(id, result);
+    }
+    cacheWriter.endStore(id);
+  }
+
+  /** A write that has timed out still caches its piece, if it ends while the title is open. */
+  private void awaitLateStore(PieceId id, CacheWriter.Result result) {
+    if (result.lateResult() != null) {
+      cacheWriter.extendStore(id);
+      var unused =
+          result
+              .lateResult()
+              .thenAccept(late -> driver.postEvent(ignored -> finishLateStore(id, late)));
+    }
+  }
+
+  private void finishLateStore(PieceId id, CacheWriter.Result result) {
+    cacheWriter.applyResult(result);
+    if (!isClosed && result.isStored()) {
+      inventory.addPieces(id.titleId(), id.piece(), id.piece() + 1);
     }
     cacheWriter.endStore(id);
   }

@@ -19,7 +19,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -220,6 +222,21 @@ class CacheWriterTest implements PieceInventory.Listener {
     var later = hung.verifyAndStore(new PieceId(1, 3), manifest, bytes);
     diskTasks.remove().run();
     assertThat(later.join().isStored()).isTrue();
+  }
+
+  @Test
+  void timeInTheQueueDoesNotCountTowardTheTimeout() {
+    Executor slowDisk =
+        CompletableFuture.delayedExecutor(CacheWriter.WRITE_TIMEOUT_MS / 30, TimeUnit.MILLISECONDS);
+    var cache = new PieceCache(disk.getPath("/slow"));
+    var slow = new CacheWriter(cache, () -> {}, inventory, 1_000_000_000, slowDisk);
+
+    var results =
+        IntStream.range(0, 35)
+            .mapToObj(index -> slow.verifyAndStore(new PieceId(1, 0), manifest, bytes))
+            .toList();
+
+    assertThat(results).allMatch(result -> result.join().isStored());
   }
 
   @Test

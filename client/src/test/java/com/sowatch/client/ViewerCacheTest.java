@@ -13,6 +13,7 @@ import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.source.http.ByteRange;
+import com.sowatch.source.runtime.IoThreads;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +62,24 @@ class ViewerCacheTest extends ViewerFixture {
       readTitle(viewer, 2);
     }
     assertThat(loadCachedPieces()).hasSize(9);
+  }
+
+  @Test
+  void pieceWhoseWriteEndsAfterItsTimeoutIsCached() throws IOException {
+    publishTitle(1, 1, 1_000);
+    try (var threads = new IoThreads(1, 1);
+        Viewer viewer = createBuilder().setThreads(threads).start()) {
+      InputStream input = Channels.newInputStream(viewer.openTitle("1").openChannel());
+      var diskRelease = new CompletableFuture<Boolean>();
+      threads.getDiskExecutor().execute(diskRelease::join);
+      try {
+        assertThat(input.readAllBytes()).hasSize(1_000);
+      } finally {
+        diskRelease.complete(true);
+      }
+      CompletableFuture.runAsync(() -> {}, threads.getDiskExecutor()).join();
+    }
+    assertThat(loadCachedPieces()).hasSize(1);
   }
 
   @Test
