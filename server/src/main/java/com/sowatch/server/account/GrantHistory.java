@@ -2,6 +2,7 @@ package com.sowatch.server.account;
 
 import com.google.common.hash.BloomFilter;
 import com.sowatch.protocol.auth.ContentTag;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -33,7 +34,8 @@ final class GrantHistory {
 
   private static BloomFilter<Grant> createFilter() {
     return BloomFilter.create(
-        (grant, sink) -> sink.putLong(grant.peerId).putLong(grant.tag.value()),
+        (grant, sink) ->
+            sink.putLong(Objects.requireNonNull(grant).peerId).putLong(grant.tag.value()),
         GENERATION_SIZE,
         FALSE_POSITIVE_RATE);
   }
