@@ -119,6 +119,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Reading the manual as a newcomer](manual-review.md)
 - [Revocations on the paths of withdrawals](revocation-paths.md)
 - [Origins in the signed record](signed-origins.md)
+- [What the first fixes of release 0.5.0 cost the trackers](cost-of-0.5-fixes.md)
 
 ## Measurement
 
@@ -172,11 +173,19 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Testing the clients and connectors for 0.5](testing-clients-0.5.md)
 - [Testing the tracker's core, replication and storage](testing-core-0.5.md)
 - [Testing the operator's tools](testing-operations-0.5.md)
+- [Testing the fixes of logins, revocations and confirmations](testing-access-fixes.md)
+- [Testing the browser package's fixes](testing-browser-fixes.md)
+- [Testing the fixes of title records, origins and imports](testing-catalogue-fixes.md)
+- [Testing the fixes of file copies, backups and failover](testing-file-copy-fixes.md)
+- [Testing the fixes of `publish`](testing-publish-fixes.md)
+- [Testing the fixes of the shard, the trackers' heap and sources' uploads](testing-shard-fixes.md)
 
 ## Bugs
 
 ### Open
 
+- [released-viewer-withdrawal: a viewer of release 0.4.0 with an invalid token missed a withdrawal](bugs/released-viewer-withdrawal.md)
+- [snapshot-change-timeout: a snapshot that takes over a minute never arrives](bugs/snapshot-change-timeout.md)
 - [browser-redirects: a page follows an origin's redirect to any host](bugs/browser-redirects.md)
 - [bypass-mixes-encodes: a page gets a new encode's segments under the old playlist](bugs/bypass-mixes-encodes.md)
 - [damaged-identity: a tracker does not start if both of its identity files are damaged](bugs/damaged-identity.md)
@@ -220,9 +229,41 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K8: a restore can give lower routing and map versions than clients hold](bugs/K8.md)
 - [K19: viewers without a lease banned any peer](bugs/K19.md)
 - [pass-reuse: a pass opens another title that has reused its id](bugs/pass-reuse.md)
+- [deleted-title-bypass: a page with `url` plays a deleted title from the CDN](bugs/deleted-title-bypass.md)
+- [hung-cache-write: a hung disk halved the playback rate](bugs/hung-cache-write.md)
+- [relays-2: a stale `offered-until` skipped the restart hold](bugs/relays-2.md)
+- [repeated-report: a viewing report whose acknowledgement was lost was counted twice, without a warning](bugs/repeated-report.md)
+- [partial-outage: a tracker keeps a shard whose port or replies are blocked](bugs/partial-outage.md)
+- [reported-withdrawal: trackers know of a lost withdrawal, and let the title play](bugs/reported-withdrawal.md)
+- [peers-5: a tracker that missed an undo ends the playback of an available title](bugs/peers-5.md)
+- [repeated-requests: repetitions keep an account service overloaded after a pause](bugs/repeated-requests.md)
+- [runbook-4: after a restore, a name goes back to the title that it replaced](bugs/runbook-4.md)
+- [second-format: a second format in a subdirectory is not published](bugs/second-format.md)
 
 ### Fixed
 
+- [ambiguous-title-urls: attaching the next title changes the segments of the current one](bugs/ambiguous-title-urls.md)
+- [colon-in-reference: `publish URL` refuses a segment whose name has a time of day](bugs/colon-in-reference.md)
+- [endless-throttled-read: `publish URL` never ends if one file keeps getting status 503](bugs/endless-throttled-read.md)
+- [former-instance-after-restore: after a restore, a running account service was named as unconfirmed](bugs/former-instance-after-restore.md)
+- [move-hides-servers: after a move, descriptors omit a title's server during an outage](bugs/move-hides-servers.md)
+- [native-playback: with Shaka's `preferNativeHls`, no byte is verified and a withdrawn title plays](bugs/native-playback.md)
+- [partly-required-query: segments that the published query selects are confirmed if the playlists require that query](bugs/partly-required-query.md)
+- [prefixed-retry-url: a page's request filter breaks Shaka's retries](bugs/prefixed-retry-url.md)
+- [probe-cancels-upload: an upload over a slow link ends with "the tracker has stopped answering"](bugs/probe-cancels-upload.md)
+- [redirected-last-segment: a DASH title behind a signing redirect loses its last segment](bugs/redirected-last-segment.md)
+- [removal-leaves-one-zone: a removal ends with every copy in one zone](bugs/removal-leaves-one-zone.md)
+- [repeated-revocation-sequence: a lost undo ended a later revocation](bugs/repeated-revocation-sequence.md)
+- [share-cut-refuses-joins: a large map, or the upgrade, closed a shard to viewers](bugs/share-cut-refuses-joins.md)
+- [silent-tracker-stalls-copies: after a restore, a hung tracker takes hours to remove](bugs/silent-tracker-stalls-copies.md)
+- [slow-cache-write: a slow disk was treated as a hung one](bugs/slow-cache-write.md)
+- [small-heap-catalogue: trackers of 512 MiB refuse the planned 40,000 titles](bugs/small-heap-catalogue.md)
+- [stalled-report: `import --title` stops the report that it waits for](bugs/stalled-report.md)
+- [stateless-account-unconfirmed: an account service with a read-only state directory never confirmed](bugs/stateless-account-unconfirmed.md)
+- [table-fetch-timeout: a tracker on a slow link never gets the control table](bugs/table-fetch-timeout.md)
+- [text-file-refused: a typed key and TTML after a long comment are taken for error messages](bugs/text-file-refused.md)
+- [unchecked-playlist-structure: damaged playlists are published, and valid ones are refused](bugs/unchecked-playlist-structure.md)
+- [unreachable-shard-location: one cut link between trackers keeps new titles from starting](bugs/unreachable-shard-location.md)
 - [accepted-typos: commands succeed on an operator's mistake](bugs/accepted-typos.md)
 - [access-token-type: tokens of the type `application/at+jwt` were rejected](bugs/access-token-type.md)
 - [active-without-playback: the player page says "Sowatch is active" beside a frozen video](bugs/active-without-playback.md)
@@ -237,7 +278,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [dead-jwks-connection: one silent connection looked like an outage of the identity provider](bugs/dead-jwks-connection.md)
 - [dead-origin-connections: after a change of network, playback waits for each dead connection to the origin in turn](bugs/dead-origin-connections.md)
 - [dead-server-connection: a title failed to open after a change of network](bugs/dead-server-connection.md)
-- [deleted-title-bypass: a page with `url` plays a deleted title from the CDN](bugs/deleted-title-bypass.md)
 - [deposed-confirmation: a control leader without a quorum keeps confirming its catalogue](bugs/deposed-confirmation.md)
 - [discarded-as-media: a damaged `.discarded` file is published as video](bugs/discarded-as-media.md)
 - [diverged-manifests: `diverged-ID` lacks the manifests of titles on origins](bugs/diverged-manifests.md)
@@ -253,7 +293,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [expired-token-revocation: an expired token hid a revocation](bugs/expired-token-revocation.md)
 - [foreign-follower-id: one server could confirm a withdrawal for another](bugs/foreign-follower-id.md)
 - [full-disk-start: the first start on a full disk exits](bugs/full-disk-start.md)
-- [hung-cache-write: a hung disk halved the playback rate](bugs/hung-cache-write.md)
 - [import-drops-origins: an import adopts a title without its origins](bugs/import-drops-origins.md)
 - [init-ignores-timeout: `cluster init --timeout 10` waits for 30 minutes](bugs/init-ignores-timeout.md)
 - [jwks-refetch-rate: one user's tokens could open the outage grace for everyone](bugs/jwks-refetch-rate.md)
@@ -363,13 +402,10 @@ One file for each design decision: the problem, every option with its numbers, a
 - [unmapped-peers: `disable-peers` for every ISP left peers on outside the map](bugs/unmapped-peers.md)
 - [revived-report: a restore brings back a report that the operator has discarded](bugs/revived-report.md)
 - [relays-1: one broken relay made a viewer drop a healthy source](bugs/relays-1.md)
-- [relays-2: a stale `offered-until` skipped the restart hold](bugs/relays-2.md)
 - [repeated-growth: the shards' shares exceed the heap after `shard grow`](bugs/repeated-growth.md)
-- [repeated-report: a viewing report whose acknowledgement was lost was counted twice, without a warning](bugs/repeated-report.md)
 - [waiting-control: `status` reports ready while an emptied control group waits](bugs/waiting-control.md)
 - [late-reply: a leader's late reply sent the next heartbeats to its successor](bugs/late-reply.md)
 - [cold-restart: a rolling restart gave load to trackers that had not compiled their code](bugs/cold-restart.md)
-- [partial-outage: a tracker keeps a shard whose port or replies are blocked](bugs/partial-outage.md)
 - [access-1: a server whose content directory is gone stays listed and ready](bugs/access-1.md)
 - [access-2: a server that listens on a wildcard copies from another ISP](bugs/access-2.md)
 - [access-3: a server with another ring's access keys reports ready](bugs/access-3.md)
@@ -596,7 +632,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [log-1: a pinned split collapses when PIDs that a later map added are removed](bugs/log-1.md)
 - [log-2: a new control leader trusted a new stream of keep-alives](bugs/log-2.md)
 - [lost-first-map: a rollback to before the first map leaves viewers without lists](bugs/lost-first-map.md)
-- [reported-withdrawal: trackers know of a lost withdrawal, and let the title play](bugs/reported-withdrawal.md)
 - [lost-title-withdrawal: the withdrawal of a title that only followers have does not last](bugs/lost-title-withdrawal.md)
 - [maps-1: adding one PID crashed a tracker with open update streams](bugs/maps-1.md)
 - [maps-2: a paused control leader rolled followed maps back](bugs/maps-2.md)
@@ -680,7 +715,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [peers-2: a restart forgets a withdrawal that a server learned without the catalogue](bugs/peers-2.md)
 - [peers-3: a server with a rejected credential misses an undo](bugs/peers-3.md)
 - [peers-4: viewers in one home lost their local path after the fix of K20](bugs/peers-4.md)
-- [peers-5: a tracker that missed an undo ends the playback of an available title](bugs/peers-5.md)
 - [peers-6: one accuser banned a peer during an upgrade](bugs/peers-6.md)
 - [pem-trailing-blanks: a listener refuses a certificate whose lines end in spaces](bugs/pem-trailing-blanks.md)
 - [periodic-task: an exception stops `WakeRelay` or `LeaderClockReader` for good](bugs/periodic-task.md)
@@ -723,7 +757,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [recovery-map-version: a forced recovery lowers the map version](bugs/recovery-map-version.md)
 - [recovery-skips-group: `node recover` skips a group, and late commands apply](bugs/recovery-skips-group.md)
 - [remote-references: `publish` refuses the URLs of key, advertisement and steering servers](bugs/remote-references.md)
-- [repeated-requests: repetitions keep an account service overloaded after a pause](bugs/repeated-requests.md)
 - [replication-removed-key: a connection between trackers outlasts its removed key](bugs/replication-removed-key.md)
 - [replicator-lock-leak: a leader that cannot read its log never restarts](bugs/replicator-lock-leak.md)
 - [restore-1: a forced recovery loses an acknowledged write, or fails permanently](bugs/restore-1.md)
@@ -753,7 +786,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [runbook-1: a restore revives a replaced title, and shortens its retention](bugs/runbook-1.md)
 - [runbook-2: a tracker that missed a key rotation captures its clients](bugs/runbook-2.md)
 - [runbook-3: after an undone withdrawal, a name gives the title that it replaced](bugs/runbook-3.md)
-- [runbook-4: after a restore, a name goes back to the title that it replaced](bugs/runbook-4.md)
 - [runbook-5: a replaced title expires while its successor's only server is dead](bugs/runbook-5.md)
 - [runbook-6: no server copies a title from a drained server](bugs/runbook-6.md)
 - [runbook-7: a change of leader forgot a failed pair](bugs/runbook-7.md)
@@ -763,7 +795,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [sdk-3: a search's requests starved each other on a throttled downlink](bugs/sdk-3.md)
 - [sdk-4: with a round trip above 2.8 s, no piece arrived](bugs/sdk-4.md)
 - [sdk-5: manifest downloads starved each other on a lossy slow link](bugs/sdk-5.md)
-- [second-format: a second format in a subdirectory is not published](bugs/second-format.md)
 - [self-blocked-term: a re-elected control leader refused writes for 8 s](bugs/self-blocked-term.md)
 - [shard-growth-limit: `shard grow 4096` is accepted and cannot be undone](bugs/shard-growth-limit.md)
 - [shared-admin-url: one disk counts twice toward a map's majority](bugs/shared-admin-url.md)

@@ -1,6 +1,6 @@
 # deleted-title-bypass: a page with `url` plays a deleted title from the CDN
 
-Status: fixed
+Status: open
 
 A model testing browsers found it before the release of 0.4.0.
 

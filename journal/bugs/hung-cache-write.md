@@ -1,6 +1,6 @@
 # hung-cache-write: a hung disk halved the playback rate
 
-Status: fixed
+Status: open
 
 Found by a model testing the viewer SDK. With a frozen file system, the player got 16 to 20 s of the title in 40 s.
 

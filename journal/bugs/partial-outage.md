@@ -1,6 +1,6 @@
 # partial-outage: a tracker keeps a shard whose port or replies are blocked
 
-Status: fixed
+Status: open
 
 Found by a model that tried the fix of [https-outage](https-outage.md) with other faults, on three trackers with six shards and one server.
 It dropped the datagrams to one serving port of a shard's leader, or all datagrams that the leader sent. Within 20 s, an HTTPS viewer of that shard got `NO_SOURCE` beside the live server.

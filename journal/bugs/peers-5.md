@@ -1,6 +1,6 @@
 # peers-5: a tracker that missed an undo ends the playback of an available title
 
-Status: fixed
+Status: open
 
 Found by a model testing peers and the SDK. A follower was cut off between `withdraw-title` and its `--undo`. When the shard's leader was killed, 8 of 8 viewers reached that follower and stopped with `TitleWithdrawnException`.
 

@@ -1,6 +1,6 @@
 # repeated-report: a viewing report whose acknowledgement was lost was counted twice, without a warning
 
-Status: fixed
+Status: open
 
 A viewer repeats a report until a shard acknowledges it. A leader recognizes the repetition by the viewer's last accepted sequence, which is soft state. A new leader lacks that sequence, and so does the shard to which
 the viewer falls back, so either counted the report again, and the savings report gave the sum as exact.

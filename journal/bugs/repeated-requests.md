@@ -1,6 +1,6 @@
 # repeated-requests: repetitions keep an account service overloaded after a pause
 
-Status: fixed
+Status: open
 
 A lead from reading the fix of [outage-3](outage-3.md), which caused it. A real service with TLS was throttled to about 75 joins a second, got 45 from new SDK clients, and was paused for 8 s.
 

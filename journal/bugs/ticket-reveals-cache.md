@@ -9,4 +9,4 @@ Found by a model testing the SDK. A neighbor with a ticket for one title present
 **Fix.** `UploadGate.isValid` compares all three during authentication, so nothing is looked up for an invalid ticket. That also stops an expired ticket from following a peer's progress through its own title.
 A server now answers an expired ticket for a withdrawn title with 403 instead of 410; the viewer's pass then gets the 410.
 
-**Tests.** `PieceServerTest.invalidTicketLearnsNothingAboutTheHeldPieces` and `viewer/ticket_reveals_watched_titles`.
+**Tests.** `PieceServerTest.invalidTicketLearnsNothingAboutTheHeldPieces` and `viewer/ticket_reveals_watched_titles`. A page had the same mistake for expired tickets, which a test in `web/test` covers.
