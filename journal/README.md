@@ -239,6 +239,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [repeated-requests: repetitions keep an account service overloaded after a pause](bugs/repeated-requests.md)
 - [runbook-4: after a restore, a name goes back to the title that it replaced](bugs/runbook-4.md)
 - [second-format: a second format in a subdirectory is not published](bugs/second-format.md)
+- [jwks-refetch-rate: one user's tokens could open the outage grace for everyone](bugs/jwks-refetch-rate.md)
 
 ### Fixed
 
@@ -295,7 +296,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [full-disk-start: the first start on a full disk exits](bugs/full-disk-start.md)
 - [import-drops-origins: an import adopts a title without its origins](bugs/import-drops-origins.md)
 - [init-ignores-timeout: `cluster init --timeout 10` waits for 30 minutes](bugs/init-ignores-timeout.md)
-- [jwks-refetch-rate: one user's tokens could open the outage grace for everyone](bugs/jwks-refetch-rate.md)
 - [large-token: a token with 600 titles got 431](bugs/large-token.md)
 - [legacy-follower-conflict: a follower of dc6fd203 makes an import drop a title](bugs/legacy-follower-conflict.md)
 - [legacy-undo-conflict: an import refuses the lost undo of a withdrawal from before the upgrade](bugs/legacy-undo-conflict.md)

@@ -1,6 +1,6 @@
 # jwks-refetch-rate: one user's tokens could open the outage grace for everyone
 
-Status: fixed
+Status: open
 
 Found by a model testing the login. One expired token a second tripped the provider's rate limit, and 26 of 45 renewals with that token then succeeded.
 
