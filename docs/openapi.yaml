@@ -328,7 +328,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/catalogue/versions:
     post:
-      summary: Return versions that the trackers have lost, so that they exceed them. Returns whether the signature is valid.
+      summary: Return versions that the trackers have lost, so that they exceed them. Returns false if a signature is invalid, or the policy writes are from a cluster with another id or a later founding.
       x-access: account
       requestBody:
         required: true
@@ -1370,6 +1370,7 @@ components:
             are_peers_enabled: {type: boolean}
             rollout_time_ms: {type: integer}
             rollout_percent: {type: integer}
+        founding_time_ms: {type: integer}
         policy_signature: {type: string}
     Title:
       type: object

@@ -10,6 +10,6 @@ The protocol says 10 s, and viewers assume 11 s. A viewer stops playing at such 
 **Fix.** A leader's response says how long ago it sent the last heartbeat that a majority accepted, and the confirmation is dated back by that. Revocations and the policy use the same age.
 A commit for each confirmation would also work, but would sync every voter's disk each second.
 
-**Cost.** Confirmations are older by up to one heartbeat interval, 125 ms by default.
+**Cost.** Confirmations are older by up to one heartbeat interval, 125 ms by default and [at most 500 ms](slow-heartbeat.md).
 
 **Tests.** `control/deposed_leader_confirms_catalogue` in both variants, and `QuorumAgeTest`.

@@ -16,8 +16,8 @@ A backup has the time at which it began, and `cluster init` prints it.
 | Always restore with peers off | The servers would carry all viewers just after an outage, and a rollback would not be covered |
 | Give followers the whole policy and the maps | It would merge two histories of up to 20,000 ids for each lever. Maps can take hundreds of MB |
 
-**Cost.** Once the policy has been written, each poll of the catalogue has one more MAC and about 200 bytes. A follower from a test cluster with the same keys and `cluster_id` can turn peers off.
+**Cost.** Once the policy has been written, each poll of the catalogue has one more MAC and about 200 bytes. A follower from a test cluster can turn peers off: see [drill-policy](drill-policy.md).
 
-**Open.** Other levers and map pushes are lost, since every copy was destroyed. So is a `peers off` that no follower had polled. Lost writes to other levers go unreported if the operator writes to the policy before a follower returns. Clocks that are behind the lost write by more than its age make it win once over a newer one.
+**Open.** Other levers and map pushes are lost, since every copy was destroyed. That includes `peers off` with `--title` or `--isp`. If a follower with an old disk returns a restriction first, a later lost write that lifted it does not end it (`laterLostWriteReplacesAnEarlierOneThatReturnedFirst`, an expected failure). A `peers off` that no follower had polled is lost too. Lost writes to other levers go unreported if the operator writes to the policy before a follower returns. Clocks that are behind the lost write by more than its age make it win once over a newer one.
 
 **Tests.** `LostVersionsTest.lostRestrictionOfPeersReturnsUnlessTheOperatorHasDecidedSince`. `writesAfterTheBackupOutlastARestore` is the expected failure.

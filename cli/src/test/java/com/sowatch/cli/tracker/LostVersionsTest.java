@@ -12,6 +12,7 @@ import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,79 @@ class LostVersionsTest {
   }
 
   @Test
+  void followerOfATestClusterDoesNotTurnPeersOff(@TempDir Path directory) throws Exception {
+    try (var single = new SingleTracker(directory, false)) {
+      Path backup = directory.resolve("backup.zip");
+      Path dataDirectory = directory.resolve("data");
+      Path productionDirectory = directory.resolve("production-data");
+      single.runner.runCommand("policy", "peers", "on");
+      single.runner.runCommand("backup", backup);
+      single.stopTracker();
+      Files.move(dataDirectory, productionDirectory);
+      single.startTracker();
+      single.runner.runCommand("cluster", "init", "--from", backup);
+      single.waitUntilReady();
+      single.runner.runCommand("policy", "peers", "off");
+      pollCatalogue(single);
+      long testVersion = new MapClient(single.client).getActiveVersion().version();
+      single.stopTracker();
+      Directories.deleteTree(dataDirectory);
+      Files.move(productionDirectory, dataDirectory);
+      single.startTracker();
+      single.waitUntilReady();
+
+      pollCatalogue(single);
+
+      // The rise of the map version shows that the follower has returned its record.
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> new MapClient(single.client).getActiveVersion().version() > testVersion);
+      assertThat(single.client.getJson("/v1/policy", ShardPolicy.class).peers().isEnabled())
+          .isTrue();
+      assertThat(single.client.getStatus().warnings())
+          .noneMatch(text -> text.contains("lost writes to the policy"));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("drill-policy")
+  void followerOfAnOlderTestClusterDoesNotTurnPeersOff(@TempDir Path directory) throws Exception {
+    try (var single = new SingleTracker(directory, false)) {
+      single.runner.runCommand("policy", "peers", "off");
+      pollCatalogue(single);
+      single.emptyDisk();
+      single.foundCluster();
+      single.waitUntilReady();
+
+      pollCatalogue(single);
+
+      assertThat(single.client.getJson("/v1/policy", ShardPolicy.class).peers().isEnabled())
+          .isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("lost-policy")
+  void laterLostWriteReplacesAnEarlierOneThatReturnedFirst(@TempDir Path directory)
+      throws Exception {
+    try (var single = new SingleTracker(directory, false)) {
+      Path backup = directory.resolve("backup.zip");
+      single.runner.runCommand("backup", backup);
+      single.runner.runCommand("policy", "rollout", 10);
+      pollCatalogue(single, "server-2", "old-copy.gz");
+      single.runner.runCommand("policy", "rollout", 50);
+      pollCatalogue(single);
+      single.restoreBackup(backup);
+
+      pollCatalogue(single, "server-2", "old-copy.gz");
+      pollCatalogue(single);
+
+      assertThat(single.client.getJson("/v1/policy", ShardPolicy.class).peers().rolloutPercent())
+          .isEqualTo(50);
+    }
+  }
+
+  @Test
   @ExpectedFailure("lost-policy")
   void writesAfterTheBackupOutlastARestore(@TempDir Path directory) throws Exception {
     try (var single = new SingleTracker(directory, false)) {
@@ -156,8 +230,12 @@ class LostVersionsTest {
   }
 
   private static void pollCatalogue(SingleTracker single) {
+    pollCatalogue(single, "server-1", "copy.gz");
+  }
+
+  private static void pollCatalogue(SingleTracker single, String followerId, String fileName) {
     try (var follower =
-        new CatalogueFollower(single.client, "server-1", single.directory.resolve("copy.gz"))) {
+        new CatalogueFollower(single.client, followerId, single.directory.resolve(fileName))) {
       follower.startPolling(TIMEOUT);
       await().atMost(TIMEOUT).until(follower::isCurrent);
     }

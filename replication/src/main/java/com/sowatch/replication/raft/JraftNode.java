@@ -26,6 +26,10 @@ import java.util.function.Consumer;
 /** Configures a JRaft node, and exposes the state that its public API does not. */
 final class JraftNode {
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 4;
+
+  /** Bounds a healthy leader's quorum age, which callers compare with fixed limits. */
+  private static final int MAX_HEARTBEAT_INTERVAL_MILLIS = 500;
+
   private static final int MAX_LOCK_WAIT_MILLIS = 5;
 
   private final NodeImpl node;
@@ -69,7 +73,7 @@ final class JraftNode {
 
     RaftOptions raftOptions = options.getRaftOptions();
     raftOptions.setMaxElectionDelayMs(timeoutMillis / 5);
-    raftOptions.setElectionHeartbeatFactor(HEARTBEATS_PER_ELECTION_TIMEOUT);
+    raftOptions.setElectionHeartbeatFactor(computeHeartbeatFactor(timeoutMillis));
     raftOptions.setDisruptorBufferSize(2 * Leadership.MAX_PENDING_ENTRIES);
     raftOptions.setMaxLogsInMemoryBytes(2L * Leadership.MAX_PENDING_BYTES);
     // An append for each tick of a second, which a commit takes on a slow disk.
@@ -135,6 +139,13 @@ final class JraftNode {
   /** Never blocks. During a change, these are the new voters. */
   Set<Integer> readVoterIds() {
     return Peers.toNodeIds(JraftInternals.readVoters(node));
+  }
+
+  /** Returns the number of heartbeats in each election timeout. */
+  static int computeHeartbeatFactor(int timeoutMillis) {
+    return Math.max(
+        HEARTBEATS_PER_ELECTION_TIMEOUT,
+        Math.ceilDiv(timeoutMillis, MAX_HEARTBEAT_INTERVAL_MILLIS));
   }
 
   /** See {@link com.sowatch.replication.Replica#getQuorumAgeMs}. */

@@ -53,7 +53,7 @@ final class VersionWitness {
     }
   }
 
-  /** Returns whether their signature is valid. */
+  /** Returns false if the trackers refuse them for good. */
   private boolean returnVersions(ReachedVersions versions) throws IOException {
     return admin.sendUnguardedJson("POST", "/v1/catalogue/versions", versions, Boolean.class);
   }

@@ -88,7 +88,7 @@ public final class FollowerRoutes {
         Access.ACCOUNT,
         call ->
             LostVersions.mergeVersions(
-                store, call.readJson(ReachedVersions.class), createSigner()));
+                store, call.readJson(ReachedVersions.class), createSigner(), clusterId));
     addJsonRoute(
         http,
         "POST",

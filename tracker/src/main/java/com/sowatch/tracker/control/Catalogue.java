@@ -294,7 +294,7 @@ public final class Catalogue {
         true,
         clusterId,
         samplePass,
-        LostVersions.signVersions(store, signer),
+        LostVersions.signVersions(store, signer, clusterId),
         last == null ? null : new CataloguePoll.Cursor(page.head(), last.sequence(), last.getId()));
   }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The control table with which a cluster is founded. No I/O. */
 public final class FirstTable {
   private static final String ORIGIN_KEY = "control/origin";
+  private static final String FOUNDING_TIME_KEY = "control/founding-time";
 
   /** What describes the backup's trackers and servers, and not the operator's decisions. */
   private static final List<String> DROPPED_PREFIXES =
@@ -40,7 +41,7 @@ public final class FirstTable {
   static ControlTable.Page createEmpty(Layout layout, String requestId) {
     var origin =
         new Origin(new Founding(FoundingGuard.createFoundingId(), 0, 0, 0, 0), null, requestId);
-    return createPage(List.of(), createValues(layout, origin), 1);
+    return createPage(List.of(), createValues(layout, origin, System.currentTimeMillis()), 1);
   }
 
   /**
@@ -62,7 +63,8 @@ public final class FirstTable {
     Map<String, String> values =
         createValues(
             copyPinnedSplits(layout, ControlBackup.parseLayout(table), maps.topology),
-            new Origin(founding, backup.getDigest(), requestId));
+            new Origin(founding, backup.getDigest(), requestId),
+            nowMs);
     values.putAll(maps.values);
     values.putAll(
         RoutingVersion.planRaise(LostVersions.readVersions(table).routingVersion(), nowMs));
@@ -84,11 +86,17 @@ public final class FirstTable {
     return text == null ? null : Json.MAPPER.readValue(text, Origin.class);
   }
 
+  /** Returns a Unix time, or null if {@code table} is empty or an earlier release founded it. */
+  static @Nullable Long findFoundingTimeMs(ControlTable table) {
+    String text = table.getEntry(FOUNDING_TIME_KEY).value();
+    return text == null ? null : Long.valueOf(text);
+  }
+
   static boolean hasAdminWrite(ControlTable table) {
     return !table.getValues(WriteGuard.KEY_PREFIX).isEmpty();
   }
 
-  private static Map<String, String> createValues(Layout layout, Origin origin) {
+  private static Map<String, String> createValues(Layout layout, Origin origin, long nowMs) {
     return new HashMap<>(
         Map.of(
             ControlPlane.LAYOUT_KEY,
@@ -97,6 +105,8 @@ public final class FirstTable {
             origin.founding.foundingId(),
             FeatureVersion.KEY,
             Integer.toString(FeatureVersion.CURRENT),
+            FOUNDING_TIME_KEY,
+            Long.toString(nowMs),
             ORIGIN_KEY,
             Json.toText(origin)));
   }

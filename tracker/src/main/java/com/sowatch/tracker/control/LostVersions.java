@@ -29,33 +29,42 @@ public final class LostVersions {
     return parseVersion(lostText) + MAP_VERSION_MARGIN;
   }
 
-  /** Returns whether {@code returned} is authentic. */
+  /**
+   * Returns false if the follower must drop {@code returned}: it is not authentic, or has the
+   * policy writes of a test cluster, which has another {@code clusterId} or was founded after this
+   * one.
+   */
   public static boolean mergeVersions(
-      ControlStore store, ReachedVersions returned, DocumentSigner signer)
+      ControlStore store, ReachedVersions returned, DocumentSigner signer, String clusterId)
       throws InterruptedException {
     PolicyWrites writes = returned.policyWrites();
-    return signer.isAuthentic(formatVersions(returned), returned.signature())
-        && (writes == null
+    boolean hasOwnClusterId =
+        writes == null
             || signer.isAuthentic(
-                formatWrites(writes), Objects.toString(returned.policySignature(), "")))
+                formatWrites(writes, returned.foundingTimeMs(), clusterId),
+                Objects.toString(returned.policySignature(), ""));
+    return signer.isAuthentic(formatVersions(returned), returned.signature())
         && store.runTransaction(draft -> {
           planRaise(store.getCopy(), draft::getEntry, returned).forEach(draft::putValue);
-          if (writes != null) {
+          boolean isOwn = hasOwnClusterId && !isFoundedLater(returned, store.getCopy());
+          if (isOwn && writes != null) {
             LostPolicy.mergeWrites(draft, writes);
           }
-          return true;
+          return isOwn;
         });
   }
 
-  static ReachedVersions signVersions(ControlStore store, DocumentSigner signer) {
+  static ReachedVersions signVersions(ControlStore store, DocumentSigner signer, String clusterId) {
     ReachedVersions versions = readVersions(store.getCopy());
     PolicyWrites writes = LostPolicy.findWrites(store);
+    Long foundingTimeMs = writes == null ? null : FirstTable.findFoundingTimeMs(store.getCopy());
     return new ReachedVersions(
         versions.mapVersion(),
         versions.routingVersion(),
         signer.signText(formatVersions(versions)),
         writes,
-        writes == null ? null : signer.signText(formatWrites(writes)));
+        foundingTimeMs,
+        writes == null ? null : signer.signText(formatWrites(writes, foundingTimeMs, clusterId)));
   }
 
   /** The result has no signature. */
@@ -95,8 +104,17 @@ public final class LostVersions {
     return "versions " + versions.mapVersion() + " " + versions.routingVersion();
   }
 
-  private static String formatWrites(PolicyWrites writes) {
-    return "policy-writes " + Json.toText(writes);
+  private static String formatWrites(
+      PolicyWrites writes, @Nullable Long foundingTimeMs, String clusterId) {
+    return "policy-writes " + Json.toText(writes) + " " + foundingTimeMs + " " + clusterId;
+  }
+
+  /** A founding time in the future shows a wrong clock, and that cluster may be the lost one. */
+  private static boolean isFoundedLater(ReachedVersions returned, ControlTable table) {
+    Long timeMs = returned.foundingTimeMs();
+    return timeMs != null
+        && timeMs > Objects.requireNonNullElse(FirstTable.findFoundingTimeMs(table), 0L)
+        && timeMs <= System.currentTimeMillis();
   }
 
   private static long parseVersion(@Nullable String text) {
