@@ -17,6 +17,7 @@ All three are new since 92c502a9.
 - `restore/upgrade_keeps_restarts_automatic` passed in one run: a rolling upgrade from 92c502a9, with all trackers killed after each step, and then a restore. No step needed an operator.
 - One default fault audit found no loss and no wrong answer, but **failed** on `availability`: a shard issued no list for 11.6 s during `fill_leader_disk`.
   Other tests started on the same four cores at about that time. Leaders answered `OVERLOADED`, and a tracker took 35 s to start, so starvation is the likely cause. That is not proven.
+- A second audit, with the two fixes and also on shared cores, repeated `kill_all` and `fill_leader_disk`, and added two power losses on all trackers. It had no violation, and the gap during `fill_leader_disk` was 1.6 s.
 
 ## Changed tests
 
