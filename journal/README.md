@@ -179,11 +179,14 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Testing the fixes of file copies, backups and failover](testing-file-copy-fixes.md)
 - [Testing the fixes of `publish`](testing-publish-fixes.md)
 - [Testing the fixes of the shard, the trackers' heap and sources' uploads](testing-shard-fixes.md)
+- [Testing the fixes of founding, recovery and membership](testing-control-fixes.md)
+- [Testing the viewer's fixes for 0.5](testing-viewer-fixes.md)
 
 ## Bugs
 
 ### Open
 
+- [drill-policy: a server from a test cluster turns production's peers off](bugs/drill-policy.md)
 - [released-viewer-withdrawal: a viewer of release 0.4.0 with an invalid token missed a withdrawal](bugs/released-viewer-withdrawal.md)
 - [snapshot-change-timeout: a snapshot that takes over a minute never arrives](bugs/snapshot-change-timeout.md)
 - [browser-redirects: a page follows an origin's redirect to any host](bugs/browser-redirects.md)
@@ -240,9 +243,11 @@ One file for each design decision: the problem, every option with its numbers, a
 - [runbook-4: after a restore, a name goes back to the title that it replaced](bugs/runbook-4.md)
 - [second-format: a second format in a subdirectory is not published](bugs/second-format.md)
 - [jwks-refetch-rate: one user's tokens could open the outage grace for everyone](bugs/jwks-refetch-rate.md)
+- [outage-3: a dead pooled connection blocked descriptors for 20 s](bugs/outage-3.md)
 
 ### Fixed
 
+- [slow-heartbeat: with a long election timeout, a healthy cluster marks its copies as stale](bugs/slow-heartbeat.md)
 - [ambiguous-title-urls: attaching the next title changes the segments of the current one](bugs/ambiguous-title-urls.md)
 - [colon-in-reference: `publish URL` refuses a segment whose name has a time of day](bugs/colon-in-reference.md)
 - [endless-throttled-read: `publish URL` never ends if one file keeps getting status 503](bugs/endless-throttled-read.md)
@@ -696,7 +701,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [origins-4: a playlist without its extension was published as a video file](bugs/origins-4.md)
 - [outage-1: a stale account service kept viewers from a current one](bugs/outage-1.md)
 - [outage-2: a stale account service refused a title whose withdrawal was undone](bugs/outage-2.md)
-- [outage-3: a dead pooled connection blocked descriptors for 20 s](bugs/outage-3.md)
 - [outage-4: the JVM's address cache delayed playback after the account service moved](bugs/outage-4.md)
 - [outage-5: servers' pauses lengthened the wait for a dead server](bugs/outage-5.md)
 - [outage-6: descriptors lost live servers while the trackers received no datagrams](bugs/outage-6.md)

@@ -1,6 +1,6 @@
 # outage-3: a dead pooled connection blocked descriptors for 20 s
 
-Status: fixed
+Status: open
 
 Found by a model testing outages. With only the established connections dropped, `openTitle` threw after 20 s, and a searching viewer waited 21 s for a new server.
 
