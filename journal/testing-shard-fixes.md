@@ -39,3 +39,12 @@ The next fault had begun by then, and the checker charges a fault with the gap t
 - With feeds, the map takes half of a 4 GB heap. By the shard's estimates, 500,000 viewers then have about 2 kB each, with no room for a crowd.
 - Each playing viewer whose server's lease is renewed during a new leader's warm-up now polls. Failovers at scale were not run again.
 - A new leader loads all relay records before any dormant peer, which delays the first wake.
+
+## A later run of all new system tests
+
+On 9dd3d897, beside a full CI run, 162 of the 164 system tests that 0.5.0 adds and expects to pass did so. The other two passed when they were repeated once on idle cores:
+
+- `core/smaller_share_refuses_joins` got one `OVERLOADED` of 40, for the first join after the map's push. That is its second such failure on busy cores, and the cause was not traced.
+- `access/lost_history_overrules_revocation` failed in its setup, because the account service's first fetch of the keys had timed out.
+
+At a load average of 125, two cases of `LeadershipTransferTest` also failed once. They have margins of about 500 ms in real time, and passed in the runs before and after.

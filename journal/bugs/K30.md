@@ -25,9 +25,6 @@ In the logs, most of the rest follows the leader's death: sources return to its 
 
 **Fixed: a burst was reported after its first piece.** A viewer fetches up to three pieces in a row, and sent its heartbeat when the first ended. It now waits for the last. In the simulated cluster, a follower that joins 0.1 to 5 s behind a free viewer gets 9 of 10 pieces from it. Delivery costs were not measured again.
 
-**Fixed: a server that was given for lack of time was kept.** A search leaves peers out for an urgent piece, and before they have reached a new leader. A viewer that then gets a server now polls, and fetches only 2 s ahead from it.
-This adds exchanges during a new leader's warm-up, which were not measured at scale. `ShardHintTest` has both cases.
-
 **Open: a follower that is already on a server stays there,** as in the demo after its corrupt peer. A second attempt gave the viewer ahead a lead of 60 s, and the follower one of 2 s. It passed the expected failure below, but did not help the demo, where later joiners took the leader's slots first. It was removed.
 
 | The demo with its first timing, two at once on three cores | Peers' share |
@@ -50,7 +47,7 @@ The demo with its first timing then gave 63 and 57%, as before, against the firs
 **The present timing has little margin too.** On a busy machine, mostly two at once on six cores, the demo gave 61, 57 and 63% before [the last change of ranking](../slot-shortfalls.md), and 54, 67 and 52% on a build with it and other later commits.
 It fails at 50%. These runs are too few to show whether the share fell.
 
-**The demo can fail by chance.** It requires more than 50% from peers. These runs were eight at once on an otherwise idle machine, with four cores each:
+**The demo could fail by chance.** It requires more than 50% from peers. These runs were eight at once on an otherwise idle machine, with four cores each:
 
 | Build | Runs | Peers' share | Mean | Failed |
 |---|---|---|---|---|
@@ -58,4 +55,26 @@ It fails at 50%. These runs are too few to show whether the share fell.
 | 1a6050080 | 16 | 49 to 65% | 58% | 1 |
 | 1a6050080 without that change (32bdc22b7) | 16 | 51 to 68% | 60% | 0 |
 
-I suspected the ranking, but the means differ by about one standard error. So the demo and `DemoTest` probably fail in a few runs of a hundred with each build. The limit and the demo's timing were left as they are, since the fault is this bug's.
+I suspected the ranking, but the means differ by about one standard error. So the demo and `DemoTest` probably failed in a few runs of a hundred with each build. The limit and the demo's timing were left as they are, since the fault is this bug's.
+
+**Fixed: a server that was given for lack of time was kept.** The attempts above all aimed at close followers, which was the wrong guess for the present timing. A trace of every exchange and transfer in a run of 61% had 46 pieces from servers:
+
+| Pieces | Why |
+|---|---|
+| 21 | Each viewer's first, and the first viewer's others. No ranking can save them |
+| 11 | Two viewers failed on the corrupt peer, and their urgent repairs got servers. One stayed there for nine pieces, although the first viewer had free slots at that time |
+| 14 | Three viewers asked a new leader, which had not yet heard the holders |
+
+Both kinds of list were treated as proof that no peer has the pieces: the viewer got a lead of 6 s and an interval of 10 s, and was to wait for a hint. A small shard sends one hint in 4 s, and none for a peer that was already free.
+
+A viewer that gets a server from such a search now fetches only 2 s ahead, and polls. A larger budget of hints was rejected, since it would break the limit on hints in shards of a few hundred viewers.
+A first version counted every new leader's warm-up, also that of a shard without holders, and failed six tests of hints and two of close followers.
+
+| Build | Runs | Peers' share | Mean | Failed |
+|---|---|---|---|---|
+| 8f14c12d, seven at once with four cores each | 42 | 64 to 76% | 71% | 0 |
+
+That build has the other fixes of 0.5.0 too, and the earlier rows are from another machine. With this change alone, three runs on busy cores gave 61, 67 and 73%.
+`ShardHintTest` has both cases. The polls add exchanges during a new leader's warm-up: the simulator's tests of failovers pass, but no large failover and no delivery cost was measured again.
+
+The follower on a server remains, with its expected failure, and the demo's first timing was not tried again.
