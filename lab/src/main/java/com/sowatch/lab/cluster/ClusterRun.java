@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -29,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One host's part of a run against real trackers. Host 0 also publishes the maps. */
@@ -95,9 +97,10 @@ public final class ClusterRun {
     HashCode runTag = computeRunTag();
     Measurements measurements;
     try (HostMesh mesh =
-        sharing == null
+        sharing == null || sharedClock == null
             ? null
-            : new HostMesh(sharing.addresses(), sharing.hostIndex(), runTag.asBytes())) {
+            : new HostMesh(
+                sharing.addresses(), sharing.hostIndex(), runTag.asBytes(), sharedClock)) {
       if (mesh != null) {
         mesh.start(router);
       }
@@ -172,18 +175,19 @@ public final class ClusterRun {
       RunClock clock = sharedClock == null ? RunClock.startAt(Instant.now()) : sharedClock;
       if (mesh != null) {
         clock.checkNotStarted();
-        mesh.waitUntilConnected(clock);
+        mesh.waitUntilConnected();
       }
       clockFuture.complete(clock);
       startControlJobs(jobs, maps, clock);
       jobs.waitForJobs(() -> progress.accept(clock.getNowMs()));
-      // At the end, a host whose clock is ahead closes its connections first.
-      String loss =
-          mesh == null
-              ? null
-              : mesh.findLoss(clock, scenario.getEndMs() - 2L * settings.getClockToleranceMs());
-      if (loss != null) {
-        state.voidReasons.add(loss);
+      if (mesh != null) {
+        int toleranceMs = settings.getClockToleranceMs();
+        // At the end, a host whose clock is ahead closes its connections first.
+        Stream.of(
+                mesh.findLoss(scenario.getEndMs() - 2L * toleranceMs),
+                mesh.findClockSkew(toleranceMs))
+            .filter(Objects::nonNull)
+            .forEach(state.voidReasons::add);
       }
     }
     return recorder.finish();

@@ -19,6 +19,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.FixedLengthFrameDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.security.MessageDigest;
@@ -33,12 +34,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A TCP connection from this host to each other host, for the messages of modelled transfers only.
- * A connection starts with the run's tag, which the acceptor answers with one byte if it is its
- * own.
+ * A connection starts with the run's tag, which the acceptor answers with its clock if it is its
+ * own. It answers each empty frame likewise.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, which is detected.
 final class HostMesh implements AutoCloseable {
   private static final int RETRY_MS = 200;
+  private static final int CLOCK_PROBE_INTERVAL_MS = 1_000;
   private static final int MAX_PENDING_BYTES = 16 << 20;
 
   private final EventLoopGroup loops =
@@ -46,13 +48,16 @@ final class HostMesh implements AutoCloseable {
   private final List<Endpoint> hosts;
   private final int hostIndex;
   private final byte[] runTag;
+  private final RunClock clock;
+  private final ClockSkew clockSkew = new ClockSkew();
   private final AtomicReferenceArray<Channel> channels;
   private final CountDownLatch pendingConnections;
   private final AtomicLong firstLossNs = new AtomicLong();
   private volatile int lostHostIndex = -1;
 
   /** {@code runTag} proves that a host knows the trackers' keys and runs the same experiment. */
-  HostMesh(List<Endpoint> hosts, int hostIndex, byte[] runTag) {
+  HostMesh(List<Endpoint> hosts, int hostIndex, byte[] runTag, RunClock clock) {
+    this.clock = clock;
     this.hosts = hosts;
     this.hostIndex = hostIndex;
     this.runTag = runTag.clone();
@@ -91,7 +96,7 @@ final class HostMesh implements AutoCloseable {
   }
 
   /** Waits until every other host has accepted the run's tag; throws at the start of the run. */
-  void waitUntilConnected(RunClock clock) throws IOException, InterruptedException {
+  void waitUntilConnected() throws IOException, InterruptedException {
     if (!pendingConnections.await(clock.getRemainingNs(0), TimeUnit.NANOSECONDS)) {
       List<Endpoint> missing =
           IntStream.range(0, hosts.size())
@@ -119,12 +124,19 @@ final class HostMesh implements AutoCloseable {
   }
 
   /** Returns why the run is void, if a message was lost before {@code timeMs}; else null. */
-  @Nullable String findLoss(RunClock clock, long timeMs) {
+  @Nullable String findLoss(long timeMs) {
     long lossMs = (firstLossNs.get() - clock.startNs()) / 1_000_000;
     return lostHostIndex >= 0 && lossMs < timeMs
         ? "host %d lost its connection to host %d at %d ms"
             .formatted(hostIndex, lostHostIndex, lossMs)
         : null;
+  }
+
+  /**
+   * Returns why the run is void, if another host's clock was too far from this one's; else null.
+   */
+  @Nullable String findClockSkew(int toleranceMs) {
+    return clockSkew.findExcess(hostIndex, toleranceMs);
   }
 
   @Override
@@ -139,7 +151,15 @@ final class HostMesh implements AutoCloseable {
         .option(
             ChannelOption.WRITE_BUFFER_WATER_MARK,
             new WriteBufferWaterMark(MAX_PENDING_BYTES, MAX_PENDING_BYTES))
-        .handler(new Connector(host))
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                channel
+                    .pipeline()
+                    .addLast(new FixedLengthFrameDecoder(Long.BYTES), new Connector(host));
+              }
+            })
         .connect(hosts.get(host).toSocketAddress())
         .channel()
         .closeFuture()
@@ -159,6 +179,7 @@ final class HostMesh implements AutoCloseable {
 
   private final class Connector extends Handler {
     private final int host;
+    private long probeSentMs;
 
     Connector(int host) {
       this.host = host;
@@ -166,14 +187,22 @@ final class HostMesh implements AutoCloseable {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      context.writeAndFlush(Unpooled.buffer().writeByte(runTag.length).writeBytes(runTag));
+      sendProbe(context, runTag);
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf acceptance) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
+      clockSkew.recordProbe(host, probeSentMs, answer.readLong(), clock.getNowMs());
       if (channels.compareAndSet(host, null, context.channel())) {
         pendingConnections.countDown();
       }
+      loops.schedule(
+          () -> sendProbe(context, new byte[0]), CLOCK_PROBE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private void sendProbe(ChannelHandlerContext context, byte[] frame) {
+      probeSentMs = clock.getNowMs();
+      context.writeAndFlush(Unpooled.buffer().writeByte(frame.length).writeBytes(frame));
     }
   }
 
@@ -187,11 +216,11 @@ final class HostMesh implements AutoCloseable {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-      if (isAccepted) {
+      if (isAccepted && frame.isReadable()) {
         receiver.accept(TransferCodec.readMessage(frame));
-      } else if (MessageDigest.isEqual(runTag, ByteBufUtil.getBytes(frame))) {
+      } else if (isAccepted || MessageDigest.isEqual(runTag, ByteBufUtil.getBytes(frame))) {
         isAccepted = true;
-        context.writeAndFlush(Unpooled.buffer().writeByte(1));
+        context.writeAndFlush(Unpooled.copyLong(clock.getNowMs()));
       } else {
         context.close();
       }
