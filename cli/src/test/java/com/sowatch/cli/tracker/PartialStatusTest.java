@@ -20,9 +20,10 @@ class PartialStatusTest {
             new LocalCluster.Settings(directory, 3, 3),
             _ -> Map.of("election_timeout_ms", 3_000))) {
       cluster.waitForStatus(status ->
-          status.isBalanced()
-              && !status.fleet().isUnknown()
-              && status.fleet().omittedShardCount() == 0);
+          status.isBalanced() && status.nodes().stream().allMatch(node -> node.leaderCount() == 1));
+      // A later status, so that the shards that answer it are on their final leaders.
+      cluster.waitForStatus(
+          status -> !status.fleet().isUnknown() && status.fleet().omittedShardCount() == 0);
 
       cluster.getTracker(2).kill();
       cluster.getTracker(3).kill();

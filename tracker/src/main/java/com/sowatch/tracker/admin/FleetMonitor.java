@@ -1,6 +1,5 @@
 package com.sowatch.tracker.admin;
 
-import com.google.common.base.Suppliers;
 import com.sowatch.admin.FleetStatus;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardPolicy;
@@ -59,8 +58,7 @@ public final class FleetMonitor implements AutoCloseable {
   private final ServerRegistry registry;
   private final Catalogue catalogue;
   private final Object statusLock = new Object();
-  private final Supplier<Sample> localSample =
-      Suppliers.memoizeWithExpiration(this::takeSample, SAMPLE_LIFETIME);
+  private final LedShardCache<Sample> localSample;
   private final RepeatingTask recorder =
       new RepeatingTask("server-registry", RECORD_INTERVAL, this::recordServers);
 
@@ -92,11 +90,17 @@ public final class FleetMonitor implements AutoCloseable {
     this.dataPlane = dataPlane;
     registry = new ServerRegistry(control.getStore());
     catalogue = new Catalogue(control.getStore());
-    control.getRpc().registerHandler(SAMPLE, _ -> getLocalSample());
+    localSample =
+        new LedShardCache<>(
+            dataPlane::getLedShardIds, this::takeSample, SAMPLE_LIFETIME, System::nanoTime);
+    control.getRpc().registerHandler(SAMPLE, _ -> localSample.getValue());
     control
         .getRpc()
         .registerHandler(
-            HAS_MEMBER, id -> callLedShards((shard, _) -> shard.hasMember(id)).contains(true));
+            HAS_MEMBER,
+            id ->
+                callShards(dataPlane.getLedShardIds(), (shard, _) -> shard.hasMember(id))
+                    .contains(true));
     recorder.start();
   }
 
@@ -110,7 +114,7 @@ public final class FleetMonitor implements AutoCloseable {
     synchronized (statusLock) {
       long nowNs = System.nanoTime();
       if (localStatus == null || nowNs - localStatusExpiryNs >= 0) {
-        Sample sample = getLocalSample();
+        Sample sample = localSample.getValue();
         localStatus = sample.shardCount == 0 ? null : describeFleet(sample);
         localStatusExpiryNs =
             nowNs
@@ -157,25 +161,21 @@ public final class FleetMonitor implements AutoCloseable {
     return control.getLayout().getValue().getMemberIds();
   }
 
-  /** A cached sample from before the first election would hide the servers that are down. */
-  private Sample getLocalSample() {
-    Sample sample = localSample.get();
-    return sample.shardCount == 0 ? takeSample() : sample;
-  }
-
-  private Sample takeSample() {
+  private Sample takeSample(List<Integer> shardIds) {
     return Sample.mergeSamples(
-        callLedShards((shard, nowMs) -> {
-          ServerInspector inspector = shard.getServerInspector();
-          return new Sample(
-              1,
-              inspector.listServers(null, nowMs),
-              inspector.findServedTitleIds(nowMs).toByteArray());
-        }));
+        callShards(
+            shardIds,
+            (shard, nowMs) -> {
+              ServerInspector inspector = shard.getServerInspector();
+              return new Sample(
+                  1,
+                  inspector.listServers(null, nowMs),
+                  inspector.findServedTitleIds(nowMs).toByteArray());
+            }));
   }
 
-  private <T> List<T> callLedShards(ShardFunction<T> function) {
-    return dataPlane.getLedShardIds().stream()
+  private <T> List<T> callShards(List<Integer> shardIds, ShardFunction<T> function) {
+    return shardIds.stream()
         .flatMap(shardId ->
             dataPlane
                 .callShard(shardId, function)
