@@ -76,11 +76,12 @@ final class TrackerTimeline {
     }
     for (TrackerEvent event : listEvents(scenario)) {
       if (event instanceof TrackerEvent.SlowTrackerDisk
+          || event instanceof TrackerEvent.ThrottleTracker
           || (event instanceof TrackerEvent.PartitionTracker partition
               && partition.traffic() != Traffic.CLIENTS
               && partition.traffic() != Traffic.REPLIES)) {
         throw new IllegalArgumentException(
-            "cluster mode cannot apply %s at %d s: it cannot slow a disk or separate trackers from each other"
+            "cluster mode cannot apply %s at %d s: it cannot slow a disk, throttle a tracker or separate trackers from each other"
                 .formatted(event.getLabel(), event.at().toSeconds()));
       }
     }
@@ -147,7 +148,7 @@ final class TrackerTimeline {
           blocked.addAll(endpoints);
           addStep(nowMs + partition.duration().toMillis(), _ -> endpoints.forEach(blocked::remove));
         }
-        case TrackerEvent.SlowTrackerDisk _ ->
+        case TrackerEvent.SlowTrackerDisk _, TrackerEvent.ThrottleTracker _ ->
             throw new IllegalStateException("unsupported: " + event);
       }
     }

@@ -84,6 +84,7 @@ public record FaultPeriod(double startSecond, double endSecond, boolean hasQuoru
             case TrackerEvent.PauseTracker pause -> event.at().plus(pause.duration());
             case TrackerEvent.PartitionTracker partition -> event.at().plus(partition.duration());
             case TrackerEvent.SlowTrackerDisk slow -> event.at().plus(slow.duration());
+            case TrackerEvent.ThrottleTracker throttle -> event.at().plus(throttle.duration());
             case RestartTracker _ -> event.at();
             default -> scenario.duration();
           };

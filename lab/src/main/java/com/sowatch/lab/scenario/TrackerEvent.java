@@ -52,4 +52,12 @@ public sealed interface TrackerEvent extends TimelineEvent {
   record SlowTrackerDisk(
       Duration at, TrackerTarget tracker, Duration duration, @Range(max = 60) Duration commitDelay)
       implements TrackerEvent {}
+
+  /** The tracker's CPU and packet limits fall to {@code share} of their values, as under steal. */
+  record ThrottleTracker(
+      Duration at,
+      TrackerTarget tracker,
+      Duration duration,
+      @Range(min = 0.01, max = 1) double share)
+      implements TrackerEvent {}
 }

@@ -55,6 +55,7 @@ public record Trackers(
    * @param measuresSchedulingDelay false models trackers that do not adapt to that quota
    * @param coldCostFactor multiplies that time at a restart
    * @param compileTime after a restart, in which that factor falls to 1
+   * @param packetQueue how long datagrams beyond {@code packetLimit} may wait, as in a tunnel
    */
   public record Timing(
       @Default("5ms") @Range(max = 60) Duration commitDelay,
@@ -66,7 +67,8 @@ public record Trackers(
       @Range(min = 0.001, max = 1_000) @Nullable Double processCores,
       @Default("true") boolean measuresSchedulingDelay,
       @Default("4") @Range(min = 1, max = 100) double coldCostFactor,
-      @Default("20s") @Range(min = 0.001) Duration compileTime) {}
+      @Default("20s") @Range(min = 0.001) Duration compileTime,
+      @Default("0s") @Range(max = 60) Duration packetQueue) {}
 
   public boolean hasCapacityLimit() {
     return packetLimit != null || sendLimit != null || cpuLimit != null;

@@ -7,6 +7,8 @@ import com.sowatch.lab.scenario.Trackers;
 
 /** One simulated tracker's CPU cost and packet limit. The limits start with the scoring. */
 final class CapacityLimits {
+  static final long DROPPED = -1;
+
   /** TCP's retransmissions delay a commit by this much times the square of the loss (measured). */
   private static final int RETRANSMISSION_DELAY_MS = 6_000;
 
@@ -28,6 +30,11 @@ final class CapacityLimits {
   private double threadRate;
 
   private long compiledMs = Long.MIN_VALUE;
+  private double throttledShare = 1;
+  private long throttleEndMs = Long.MIN_VALUE;
+
+  /** When the packets that wait in front of the packet limit will have passed. */
+  private double queueEndMs;
 
   CapacityLimits(Scenario scenario) {
     settings = scenario.trackers();
@@ -47,7 +54,16 @@ final class CapacityLimits {
     Trackers.Timing timing = settings.timing();
     double coldShare =
         nowMs < compiledMs ? (double) (compiledMs - nowMs) / timing.compileTime().toMillis() : 0;
-    return getWarmCostMs(nowMs) * (1 + coldShare * (timing.coldCostFactor() - 1));
+    return getWarmCostMs(nowMs) * (1 + coldShare * (timing.coldCostFactor() - 1)) / getShare(nowMs);
+  }
+
+  void throttleCapacity(double share, long endMs) {
+    throttledShare = share;
+    throttleEndMs = endMs;
+  }
+
+  private double getShare(long nowMs) {
+    return nowMs < throttleEndMs ? throttledShare : 1;
   }
 
   void recordRestart(long nowMs) {
@@ -60,9 +76,20 @@ final class CapacityLimits {
         : 1_000 / (threadRate * settings.applyLimitRamp(settings.cpuLimit(), nowMs - startMs));
   }
 
-  /** Returns false if the network drops a datagram that arrives now. */
-  boolean tryPassPacket(long nowMs) {
-    return packetLimiter.tryPassPacket(trackerRate, nowMs);
+  /** Returns how long the network holds a datagram that arrives now, or {@link #DROPPED}. */
+  long enqueuePacket(long nowMs) {
+    double rate = trackerRate * getShare(nowMs);
+    Double limit = settings.packetLimit();
+    long maxDelayMs = settings.timing().packetQueue().toMillis();
+    if (maxDelayMs == 0 || limit == null || rate == 0) {
+      return packetLimiter.tryPassPacket(rate, nowMs) ? 0 : DROPPED;
+    }
+    double delayMs = Math.max(0, queueEndMs - nowMs);
+    if (delayMs > maxDelayMs) {
+      return DROPPED;
+    }
+    queueEndMs = nowMs + delayMs + 1_000 / (rate * settings.applyLimitRamp(limit, nowMs - startMs));
+    return (long) delayMs;
   }
 
   /** Returns false if the network device drops a datagram that the tracker sends now. */
@@ -73,7 +100,7 @@ final class CapacityLimits {
     // Each thread has a time of its own.
     double decay = StrictMath.exp(-Math.max(0, nowMs - lastSendMs) / SEND_LOSS_WINDOW_MS);
     lastSendMs = Math.max(lastSendMs, nowMs);
-    int dropCount = sendLimiter.tryPassPacket(trackerRate, lastSendMs) ? 0 : 1;
+    int dropCount = sendLimiter.tryPassPacket(trackerRate * getShare(nowMs), lastSendMs) ? 0 : 1;
     sentCount += 1 - dropCount;
     droppedCount += dropCount;
     recentSendCount = recentSendCount * decay + 1;

@@ -218,6 +218,8 @@ final class TrackerNode {
         slowDiskEndMs = nowMs + disk.duration().toMillis();
         slowCommitDelayMs = disk.commitDelay().toMillis();
       }
+      case TrackerEvent.ThrottleTracker throttle ->
+          limits.throttleCapacity(throttle.share(), nowMs + throttle.duration().toMillis());
     }
   }
 
@@ -262,17 +264,30 @@ final class TrackerNode {
 
   private void onArrival(Datagram.Inbound datagram, long nowMs) {
     if (isRunning && nowMs >= exchangePartitionEndMs) {
-      int shardId = datagram.exchange().shardId();
-      if (limits.tryPassPacket(nowMs) && getThread(shardId).receiveDatagram(datagram)) {
-        exchangeCounts[shardId]++;
-      } else {
+      long delayMs = limits.enqueuePacket(nowMs);
+      if (delayMs == CapacityLimits.DROPPED) {
         dropCount++;
+      } else if (delayMs == 0) {
+        deliverDatagram(datagram);
+      } else {
+        wheel.schedule(nowMs + delayMs, _ -> deliverDatagram(datagram));
       }
     }
   }
 
+  private void deliverDatagram(Datagram.Inbound datagram) {
+    int shardId = datagram.exchange().shardId();
+    if (isRunning && getThread(shardId).receiveDatagram(datagram)) {
+      exchangeCounts[shardId]++;
+    } else {
+      dropCount++;
+    }
+  }
+
   private void answerProbe(Datagram.InboundProbe datagram, long nowMs) {
-    if (!isActive(nowMs) || nowMs < exchangePartitionEndMs || !limits.tryPassPacket(nowMs)) {
+    if (!isActive(nowMs)
+        || nowMs < exchangePartitionEndMs
+        || limits.enqueuePacket(nowMs) == CapacityLimits.DROPPED) {
       return;
     }
     HostIdentity sender = datagram.sender();
