@@ -131,7 +131,12 @@ final class ReplicaRpcClient implements RpcClient {
 
   private FollowerTraffic getTraffic(int nodeId) {
     return traffic.computeIfAbsent(
-        nodeId, _ -> new FollowerTraffic(host.settings().electionTimeout()));
+        nodeId,
+        _ ->
+            new FollowerTraffic(
+                host.settings().electionTimeout(),
+                host.transport().getRaftLoop(),
+                System::nanoTime));
   }
 
   private void sendEntries(Call call, AppendEntriesRequest request) {
@@ -169,11 +174,16 @@ final class ReplicaRpcClient implements RpcClient {
   /** Also sends probes, which have no entries either, but empty data. */
   private void sendHeartbeat(Call call, AppendEntriesRequest request) {
     long term = request.getTerm();
-    if (!request.hasData() && getTraffic(call.nodeId()).isHeartbeatRedundant(term)) {
-      // JRaft only restarts its timer, under a reentrant lock. No lease depends on this response.
-      call.callback()
-          .complete(
-              AppendEntriesResponse.newBuilder().setTerm(term).setSuccess(true).build(), null);
+    // JRaft only restarts its timer, under the replicator's lock. No lease depends on the response.
+    Runnable restartTimer =
+        () ->
+            call.callback()
+                .complete(
+                    AppendEntriesResponse.newBuilder().setTerm(term).setSuccess(true).build(),
+                    null);
+    if (!request.hasData()
+        && getTraffic(call.nodeId())
+            .trySuspendHeartbeats(term, () -> host.workers().execute(restartTimer))) {
       return;
     }
     Executor responseExecutor =

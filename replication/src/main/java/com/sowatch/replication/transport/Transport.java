@@ -29,9 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -118,7 +118,7 @@ public final class Transport implements AutoCloseable {
   /**
    * Returns the event loop that sends the requests of {@link Lane#LOG} and {@link Lane#CONTROL}.
    */
-  public Executor getRaftLoop() {
+  public ScheduledExecutorService getRaftLoop() {
     return raftLoop;
   }
 
