@@ -26,6 +26,15 @@ public interface Messenger {
    */
   CompletableFuture<byte[]> sendRequest(int nodeId, String name, byte[] request, Duration timeout);
 
+  /**
+   * Like {@link #sendRequest}, for a caller that only waits for the future, or whose continuations
+   * take microseconds and never block. They may run on an event loop, which saves a wake-up.
+   */
+  default CompletableFuture<byte[]> sendRequestWithoutHandoff(
+      int nodeId, String name, byte[] request, Duration timeout) {
+    return sendRequest(nodeId, name, request, timeout);
+  }
+
   /** Answers requests, on one of a few shared threads. Long work belongs on another executor. */
   @FunctionalInterface
   interface Handler {

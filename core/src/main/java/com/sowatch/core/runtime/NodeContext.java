@@ -14,8 +14,10 @@ import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,8 @@ public final class NodeContext {
   public final TrackerCapacity capacity;
   private final LeaderHints hints;
   private final Queue<WakeRequest> wakeRequests = new LinkedBlockingQueue<>(MAX_WAKE_COUNT);
+  private final Map<Integer, Queue<WakeRequest>> deliveredWakesByShardId =
+      new ConcurrentHashMap<>();
 
   /** A shard proposes at most one batch in {@code batchIntervalMs}, unless it is very busy. */
   public NodeContext(int batchIntervalMs, LeaderHints hints, long nowMs) {
@@ -76,6 +80,18 @@ public final class NodeContext {
   /** Drops those that do not fit. */
   public void addWakeRequests(List<WakeRequest> requests) {
     requests.forEach(wakeRequests::offer);
+  }
+
+  /** Queues {@code request} for its shard's next cycle, without waking that thread. */
+  public void deliverWakeRequest(WakeRequest request) {
+    deliveredWakesByShardId
+        .computeIfAbsent(request.wakeShardId(), _ -> new LinkedBlockingQueue<>(MAX_WAKE_COUNT))
+        .offer(request);
+  }
+
+  @Nullable WakeRequest pollDeliveredWake(int shardId) {
+    Queue<WakeRequest> requests = deliveredWakesByShardId.get(shardId);
+    return requests == null ? null : requests.poll();
   }
 
   boolean isElectionLikely(int shardId) {

@@ -5,6 +5,7 @@ import com.sowatch.core.Sender;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.admission.Admission;
 import com.sowatch.core.admission.AdmissionController.Standing;
+import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.shard.Shard;
 import com.sowatch.protocol.Exchange;
@@ -245,6 +246,9 @@ public final class ShardLeader {
       applyNodeContext(nowMs);
       shard.setQueueMs(admission.queueMs());
       if (drainListener == null && log.isStarted() && !isBacklogged(nowMs)) {
+        for (WakeRequest wake; (wake = node.pollDeliveredWake(shardId)) != null; ) {
+          shard.forwardWake(wake);
+        }
         shard.tick(nowMs);
         node.addWakeRequests(shard.takeWakeRequests());
         proposeBatch(nowMs);

@@ -53,8 +53,13 @@ public final class TransportMessenger implements Messenger {
   @Override
   public CompletableFuture<byte[]> sendRequest(
       int nodeId, String name, byte[] request, Duration timeout) {
-    return transport
-        .sendRequest(nodeId, lane, NAME_PREFIX + name, request, timeout)
+    return sendRequestWithoutHandoff(nodeId, name, request, timeout)
         .whenCompleteAsync((_, _) -> {}, executor);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> sendRequestWithoutHandoff(
+      int nodeId, String name, byte[] request, Duration timeout) {
+    return transport.sendRequest(nodeId, lane, NAME_PREFIX + name, request, timeout);
   }
 }

@@ -110,7 +110,7 @@ final class LinkProbe {
   private CompletableFuture<Outcome> sendPing(int nodeId) {
     long startNs = nanoClock.getAsLong();
     return messenger
-        .sendRequest(nodeId, PING, new byte[1], PING_TIMEOUT)
+        .sendRequestWithoutHandoff(nodeId, PING, new byte[1], PING_TIMEOUT)
         .handle((_, failure) -> {
           if (failure != null) {
             return Outcome.FAILED;

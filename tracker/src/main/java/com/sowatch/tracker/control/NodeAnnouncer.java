@@ -82,9 +82,7 @@ final class NodeAnnouncer {
         Stream.concat(
                 listOtherIds().stream(),
                 includesRemoved ? listRemovedIds().stream() : Stream.empty())
-            .map(nodeId ->
-                rpc.sendRequest(nodeId, ownsNodeId ? ANNOUNCE : INTRODUCE, self)
-                    .exceptionally(_ -> false))
+            .map(nodeId -> rpc.notifyNode(nodeId, ownsNodeId ? ANNOUNCE : INTRODUCE, self))
             .toArray(CompletableFuture[]::new));
   }
 

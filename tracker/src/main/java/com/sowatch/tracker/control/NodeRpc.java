@@ -76,13 +76,13 @@ public final class NodeRpc implements AutoCloseable {
       pending.put(
           nodeId,
           messenger
-              .sendRequest(
+              .sendRequestWithoutHandoff(
                   nodeId, method.name, Json.toBytes(requests.apply(nodeId)), method.timeout)
               .handle((response, _) -> Optional.ofNullable(response)));
     }
     SortedMap<Integer, R> responses = new TreeMap<>();
     for (var each : pending.entrySet()) {
-      // Parsed here, because large responses would occupy the messenger's few threads.
+      // Parsed here, because large responses would occupy the event loop.
       awaitResult(each.getValue())
           .flatMap(response -> parseResponse(method, response))
           .ifPresent(response -> responses.put(each.getKey(), response));
@@ -111,6 +111,13 @@ public final class NodeRpc implements AutoCloseable {
     } catch (JacksonException _) {
       return Optional.empty();
     }
+  }
+
+  /** Sends a request whose response does not matter. The result completes when the call ends. */
+  <Q> CompletableFuture<?> notifyNode(int nodeId, Method<Q, ?> method, Q request) {
+    return messenger
+        .sendRequestWithoutHandoff(nodeId, method.name, Json.toBytes(request), method.timeout)
+        .handle((_, _) -> true);
   }
 
   <Q, R> CompletableFuture<R> sendRequest(int nodeId, Method<Q, R> method, Q request) {

@@ -26,7 +26,7 @@ final class LeaderClockReader {
   LeaderClockReader(Map<Integer, ShardReplica> replicas, Messenger messenger) {
     this.replicas = replicas;
     this.messenger = messenger;
-    messenger.registerHandler(
+    messenger.registerNonBlockingHandler(
         REQUEST_NAME, (_, _) -> CompletableFuture.completedFuture(Json.toBytes(createResponse())));
   }
 
@@ -39,7 +39,7 @@ final class LeaderClockReader {
           long requestedMs = MonotonicClock.readMs();
           var _ =
               messenger
-                  .sendRequest(nodeId, REQUEST_NAME, new byte[0], TIMEOUT)
+                  .sendRequestWithoutHandoff(nodeId, REQUEST_NAME, new byte[0], TIMEOUT)
                   .thenAccept(response ->
                       addReadings(
                           Json.MAPPER.readValue(response, ClockResponse.class), requestedMs));

@@ -7,6 +7,7 @@ import com.sowatch.replication.Messenger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ import java.util.stream.Collectors;
  * replica gets a copy, so none needs to know the leader.
  */
 final class WakeRelay {
-  static final int INTERVAL_MS = 250;
+  static final int INTERVAL_MS = 500;
 
   private static final String REQUEST_NAME = "wake";
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -33,7 +34,7 @@ final class WakeRelay {
     this.dataPlane = dataPlane;
     this.node = node;
     this.messenger = messenger;
-    messenger.registerHandler(
+    messenger.registerNonBlockingHandler(
         REQUEST_NAME,
         (_, message) -> {
           deliverRequests(ByteBuffer.wrap(message));
@@ -63,26 +64,18 @@ final class WakeRelay {
         message.putLong(request.peerId());
         message.putShort((short) request.wakeShardId()).putShort((short) request.wakingShardId());
       }
-      var _ = messenger.sendRequest(nodeId, REQUEST_NAME, message.array(), TIMEOUT);
+      var _ = messenger.sendRequestWithoutHandoff(nodeId, REQUEST_NAME, message.array(), TIMEOUT);
     });
   }
 
   private void deliverRequests(ByteBuffer message) {
-    List<WakeRequest> received = new ArrayList<>();
+    Collection<Integer> ledShardIds = dataPlane.getLedShardIds();
     while (message.remaining() >= REQUEST_BYTES) {
-      received.add(new WakeRequest(message.getLong(), message.getShort(), message.getShort()));
+      var request = new WakeRequest(message.getLong(), message.getShort(), message.getShort());
+      if (ledShardIds.contains(request.wakeShardId())) {
+        node.context.deliverWakeRequest(request);
+      }
     }
-    Map<Integer, List<WakeRequest>> requestsByShardId = groupByShard(received);
-    requestsByShardId.keySet().retainAll(dataPlane.getLedShardIds());
-    requestsByShardId.forEach((shardId, requests) -> {
-      var _ =
-          dataPlane.callShard(
-              shardId,
-              (shard, _) -> {
-                requests.forEach(shard::forwardWake);
-                return requests;
-              });
-    });
   }
 
   private static Map<Integer, List<WakeRequest>> groupByShard(List<WakeRequest> requests) {
