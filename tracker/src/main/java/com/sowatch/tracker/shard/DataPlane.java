@@ -53,7 +53,7 @@ public final class DataPlane implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("node-requests").daemon().factory());
-  private final List<ServingThread> threads = new ArrayList<>();
+  private final List<PortThreads> ports = new ArrayList<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private final int nodeId;
   private boolean areNodeRequestsStarted;
@@ -64,10 +64,11 @@ public final class DataPlane implements AutoCloseable {
       int nodeId,
       DataPlaneSettings settings,
       KeyRing keyRing,
-      IntFunction<ShardObserver> observers) {
+      IntFunction<ShardObserver> observers,
+      ThreadPolicy threadPolicy) {
     this.nodeId = nodeId;
     this.observers = observers;
-    node = new NodeState(settings, keyRing);
+    node = new NodeState(settings, keyRing, threadPolicy);
   }
 
   /**
@@ -79,13 +80,23 @@ public final class DataPlane implements AutoCloseable {
   public static DataPlane start(
       int nodeId, DataPlaneSettings settings, KeyRing keyRing, IntFunction<ShardObserver> observers)
       throws IOException {
-    DataPlane dataPlane = new DataPlane(nodeId, settings, keyRing, observers);
+    return start(nodeId, settings, keyRing, observers, ThreadPolicy.DEFAULT);
+  }
+
+  static DataPlane start(
+      int nodeId,
+      DataPlaneSettings settings,
+      KeyRing keyRing,
+      IntFunction<ShardObserver> observers,
+      ThreadPolicy threadPolicy)
+      throws IOException {
+    DataPlane dataPlane = new DataPlane(nodeId, settings, keyRing, observers, threadPolicy);
     try {
       InetSocketAddress base = settings.bindAddress();
       for (int i = 0; i < settings.threadCount(); i++) {
         int port = base.getPort() == 0 ? 0 : base.getPort() + i;
         var address = new InetSocketAddress(base.getAddress(), port);
-        dataPlane.threads.add(ServingThread.start(dataPlane.node, "serving-" + i, address));
+        dataPlane.ports.add(PortThreads.start(dataPlane.node, i, address));
       }
     } catch (IOException | RuntimeException e) {
       dataPlane.close();
@@ -104,9 +115,9 @@ public final class DataPlane implements AutoCloseable {
     return "shard-" + shardId;
   }
 
-  /** Returns the bound endpoint of each serving thread. */
+  /** Returns the bound endpoint of each port. */
   public List<Endpoint> getLocalEndpoints() {
-    return threads.stream().map(ServingThread::getEndpoint).toList();
+    return ports.stream().map(PortThreads::getEndpoint).toList();
   }
 
   /**
@@ -117,7 +128,8 @@ public final class DataPlane implements AutoCloseable {
     if (node.context.routing == null) {
       throw new IllegalStateException("shard " + shardId + " was started before setRouting");
     }
-    var shard = new ShardReplica(shardId, nodeId, getThread(shardId), observers.apply(shardId));
+    ServingThread thread = getPort(shardId).assignThread(shardId);
+    var shard = new ShardReplica(shardId, nodeId, thread, observers.apply(shardId));
     Replica replica = host.startGroup(getGroupId(shardId), initialMemberIds, shard);
     shard.setReplica(replica);
     node.replicas.put(shardId, shard);
@@ -132,6 +144,7 @@ public final class DataPlane implements AutoCloseable {
     updateLocalShards();
     host.removeGroup(getGroupId(shardId));
     getThread(shardId).stopLeadership(shardId);
+    getPort(shardId).releaseThread(shardId);
   }
 
   public synchronized void setRouting(RoutingTable routing) {
@@ -196,14 +209,16 @@ public final class DataPlane implements AutoCloseable {
 
   /** Returns the shards that this node leads, in ascending order. */
   public List<Integer> getLedShardIds() {
-    return threads.stream()
+    return node.threads.stream()
         .flatMap(thread -> thread.runtime.getLedShardIds().stream())
         .sorted()
         .toList();
   }
 
   public List<Integer> getLateShardIds() {
-    return threads.stream().flatMap(thread -> thread.runtime.getLateShardIds().stream()).toList();
+    return node.threads.stream()
+        .flatMap(thread -> thread.runtime.getLateShardIds().stream())
+        .toList();
   }
 
   /** Returns, by shard, the joins a second that the shards that this node leads accept. */
@@ -220,14 +235,14 @@ public final class DataPlane implements AutoCloseable {
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
-  /** Returns the load of each serving thread. */
+  /** Returns the load of each port, with the utilization of its busiest serving thread. */
   public List<ThreadLoad> getLoads() {
-    return threads.stream().map(thread -> thread.runtime.getLoad()).toList();
+    return ports.stream().map(PortThreads::getLoad).toList();
   }
 
   /** Returns the exchanges a second that the led shards receive as datagrams. */
   public double getDatagramRate() {
-    return threads.stream().mapToDouble(thread -> thread.runtime.getDatagramRate()).sum();
+    return node.threads.stream().mapToDouble(thread -> thread.runtime.getDatagramRate()).sum();
   }
 
   /**
@@ -269,7 +284,7 @@ public final class DataPlane implements AutoCloseable {
   public void close() {
     if (!isClosed.getAndSet(true)) {
       timer.shutdownNow();
-      threads.forEach(ServingThread::close);
+      ports.forEach(PortThreads::close);
     }
   }
 
@@ -280,7 +295,7 @@ public final class DataPlane implements AutoCloseable {
         && node.context.routing != null
         && (nowMs < node.policyExpiryMs || nowMs >= confirmationDeadlineMs)) {
       isReceiving = true;
-      threads.forEach(ServingThread::startReceiving);
+      ports.forEach(PortThreads::startReceiving);
     }
   }
 
@@ -322,6 +337,10 @@ public final class DataPlane implements AutoCloseable {
   }
 
   private ServingThread getThread(int shardId) {
-    return threads.get(shardId % threads.size());
+    return getPort(shardId).getThread(shardId);
+  }
+
+  private PortThreads getPort(int shardId) {
+    return ports.get(shardId % ports.size());
   }
 }

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of a {@link DataPlane}.
  *
- * @param bindAddress serving thread i binds this port plus i; with port 0, each picks a free one
- * @param threadCount shard s is served by thread s modulo this number. An idle thread costs
- *     nothing, and placement keeps the shards of one thread on different nodes if it can
+ * @param bindAddress the first port; with port 0, each port is a free one
+ * @param threadCount the number of ports, each with one thread or {@linkplain PortThreads more}.
+ *     Shard s is served on port s modulo this number
  * @param maxExchangesPerSecond a fixed admission limit of the process; if null, only saturation
  *     limits admission
  * @param batchIntervalMs a shard proposes at most one batch in this time, unless it is very busy

@@ -15,6 +15,7 @@ import com.sowatch.source.runtime.MonotonicClock;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ final class NodeState {
   final NodeContext context;
   final DataPlaneMetrics metrics = new DataPlaneMetrics();
   final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
+  final List<ServingThread> threads = new CopyOnWriteArrayList<>();
+  final ThreadPolicy threadPolicy;
   volatile KeyRing keyRing;
   volatile TitleStateLog titleStates = new TitleStateLog(List.of());
   volatile TitleStateLog subjectStates = new TitleStateLog(List.of());
@@ -40,7 +43,8 @@ final class NodeState {
   private volatile Map<Integer, Long> withdrawalVersionsByTitleId = Map.of();
   private volatile long withdrawalsChangedMs = MonotonicClock.readMs();
 
-  NodeState(DataPlaneSettings settings, KeyRing keyRing) {
+  NodeState(DataPlaneSettings settings, KeyRing keyRing, ThreadPolicy threadPolicy) {
+    this.threadPolicy = threadPolicy;
     this.keyRing = keyRing;
     context = new NodeContext(settings.batchIntervalMs(), this::findHint, MonotonicClock.readMs());
     context.capacity.setSchedulingDelay(SchedulingDelay.PROCESS::getTypicalMs);

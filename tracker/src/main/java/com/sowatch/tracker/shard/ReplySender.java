@@ -1,25 +1,25 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.core.Sender;
-import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.runtime.ReplyBuffer;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Notice;
 import com.sowatch.protocol.Reply;
-import com.sowatch.protocol.wire.Datagrams;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
 import com.sowatch.tracker.shard.ClientSender.FutureSender;
-import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
 import com.sowatch.tracker.udp.LocalEndpoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
-/** Seals what one serving thread's shards send. Datagrams leave with the port's next flush. */
-final class ReplySender {
+/**
+ * Sends what one serving thread's shards reply, by the next {@link #flush}. While the thread
+ * offloads, its {@link SenderThread} seals and sends.
+ */
+final class ReplySender implements AutoCloseable {
   private static final int INITIAL_BUFFER_BYTES = 16 << 10;
 
   /** A shard has about one batch open and one uncommitted. */
@@ -29,13 +29,17 @@ final class ReplySender {
   private static final int RECORD_HEADER_BYTES = 2 * Long.BYTES + 2 * Character.BYTES;
 
   private final NodeState node;
-  private final ThreadKeys keys;
+  private final DatagramWriter writer;
+  private final SenderThread senderThread;
   private final Deque<ByteBuffer> freeBuffers = new ArrayDeque<>();
+  private List<Consumer<DatagramWriter>> offloadedWrites = new ArrayList<>();
+  private boolean isOffloading;
 
-  /** Seals each reply at once, while the cipher still has the key schedule of its request. */
-  private final class SealedReplies implements ReplyBuffer {
+  /** Unless it offloads, it seals at once, while the cipher has the key schedule of the request. */
+  private final class BatchReplies implements ReplyBuffer {
     private final List<LocalEndpoint> sources = new ArrayList<>();
     private final List<Runnable> completions = new ArrayList<>();
+    private final List<Consumer<DatagramWriter>> writes = new ArrayList<>();
     private ByteBuffer records =
         freeBuffers.isEmpty()
             ? ByteBuffer.allocate(INITIAL_BUFFER_BYTES)
@@ -46,8 +50,9 @@ final class ReplySender {
       Reply reply = finishReply(shardReply);
       switch ((ClientSender) recipient) {
         case FutureSender sender -> completions.add(() -> sender.completeReply(reply));
+        case DatagramSender sender when isOffloading -> writes.add(createWrite(sender, reply));
         case DatagramSender sender -> {
-          ByteBuffer sealed = sealReply(sender, reply);
+          ByteBuffer sealed = writer.sealReply(sender, reply, sender.requestLength);
           if (sealed != null) {
             addRecord(sealed, sender);
           }
@@ -61,9 +66,10 @@ final class ReplySender {
       for (LocalEndpoint source : sources) {
         var recipient = new Endpoint(records.getLong(), records.getLong(), records.getChar());
         int length = records.getChar();
-        source.writeDatagram(records.array(), records.position(), length, recipient);
+        writer.writeDatagram(records.array(), records.position(), length, source, recipient);
         records.position(records.position() + length);
       }
+      offloadedWrites.addAll(writes);
       completions.forEach(Runnable::run);
       if (freeBuffers.size() < MAX_FREE_BUFFER_COUNT) {
         freeBuffers.addLast(records.clear());
@@ -81,60 +87,68 @@ final class ReplySender {
     }
   }
 
-  ReplySender(NodeState node, ThreadKeys keys) {
+  ReplySender(NodeState node, DatagramWriter writer, SenderThread senderThread) {
     this.node = node;
-    this.keys = keys;
+    this.writer = writer;
+    this.senderThread = senderThread;
   }
 
-  static void writeDatagram(ByteBuffer sealed, LocalEndpoint source, Endpoint recipient) {
-    source.writeDatagram(
-        sealed.array(), sealed.arrayOffset() + sealed.position(), sealed.remaining(), recipient);
+  void setOffloading(boolean newIsOffloading) {
+    isOffloading = newIsOffloading;
   }
 
   ReplyBuffer createBuffer() {
-    return new SealedReplies();
+    return new BatchReplies();
   }
 
   void sendReply(ClientSender recipient, Reply shardReply) {
     Reply reply = finishReply(shardReply);
     switch (recipient) {
       case FutureSender sender -> sender.completeReply(reply);
-      case DatagramSender sender -> {
-        ByteBuffer sealed = sealReply(sender, reply);
-        if (sealed != null) {
-          writeDatagram(sealed, sender.destination, sender.getOrigin());
-        }
-      }
+      case DatagramSender sender when isOffloading ->
+          offloadedWrites.add(createWrite(sender, reply));
+      case DatagramSender sender -> writer.writeReply(sender, reply, sender.requestLength);
     }
   }
 
   void sendNotice(DatagramSender recipient, Notice notice) {
     node.metrics.noticeCount.increment();
-    writeDatagram(
-        keys.getCodec().sealNotice(recipient.getPeerId(), recipient.getSessionKey(), notice),
-        recipient.destination,
-        recipient.getOrigin());
+    // A notice must follow the replies of its batch, also when offloading has just ended.
+    if (isOffloading || !offloadedWrites.isEmpty()) {
+      offloadedWrites.add(target -> target.writeNotice(recipient, notice));
+    } else {
+      writer.writeNotice(recipient, notice);
+    }
+  }
+
+  /** What the sender thread cannot take is sent here, so admission sees it as busy time. */
+  void flush() {
+    writer.flush();
+    if (!offloadedWrites.isEmpty()) {
+      List<Consumer<DatagramWriter>> writes = offloadedWrites;
+      offloadedWrites = new ArrayList<>();
+      if (!senderThread.trySubmit(writes)) {
+        writes.forEach(write -> write.accept(writer));
+        writer.flush();
+      }
+    }
+  }
+
+  /** Call once the serving thread has ended. */
+  @Override
+  public void close() {
+    senderThread.close();
+  }
+
+  /** The client's next exchange changes its request length. */
+  private static Consumer<DatagramWriter> createWrite(DatagramSender recipient, Reply reply) {
+    int requestLength = recipient.requestLength;
+    return target -> target.writeReply(recipient, reply, requestLength);
   }
 
   private Reply finishReply(Reply shardReply) {
     Reply reply = node.flagIfPolicyIsStale(shardReply);
     node.metrics.recordReply(reply);
     return reply;
-  }
-
-  /** Returns null if the reply exceeds the amplification limit. */
-  private @Nullable ByteBuffer sealReply(DatagramSender recipient, Reply reply) {
-    RoutingTable routing = node.context.routing;
-    Reply addressed =
-        routing == null
-            ? reply
-            : routing.directory().selectFamily(reply, recipient.getOriginFamily());
-    ByteBuffer sealed =
-        keys.getCodec().sealReply(recipient.getPeerId(), recipient.getSessionKey(), addressed);
-    if (sealed.remaining() > Datagrams.MAX_AMPLIFICATION * recipient.requestLength) {
-      node.metrics.drops.incrementCount(DropCause.OVERSIZED);
-      return null;
-    }
-    return sealed;
   }
 }

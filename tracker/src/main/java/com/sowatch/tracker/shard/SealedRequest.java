@@ -1,6 +1,5 @@
 package com.sowatch.tracker.shard;
 
-import com.sowatch.core.runtime.ReceivedDatagram;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.wire.Datagrams;
 import com.sowatch.protocol.wire.GatewayTrailer;
@@ -14,7 +13,7 @@ import java.util.Deque;
  * A datagram that waits for its serving thread. It is not decrypted before its turn, so discarding
  * it costs almost nothing.
  */
-final class SealedRequest implements ReceivedDatagram {
+final class SealedRequest implements ClientRequest {
   /** Reuses one thread's requests, the latest first, whose bytes are still in the cache. */
   static final class Pool {
     /** Fits an ordinary exchange. A longer one gets a buffer of its own. */

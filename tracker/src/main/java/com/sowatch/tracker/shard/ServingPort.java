@@ -8,8 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The sockets of one serving thread: its port, and two more on the same address for the NAT tests
- * of RFC 5780.
+ * The sockets of one port: its own, and two more on the same address for the NAT tests of RFC 5780.
  *
  * @param alternate the mapping test's second destination, if the cluster has no other
  * @param unsolicited sends the filter test's reflection. No client sends to it
@@ -38,16 +37,16 @@ record ServingPort(BatchSocket main, BatchSocket alternate, BatchSocket unsolici
     return new ServingPort(sockets.get(0), sockets.get(1), sockets.get(2));
   }
 
-  void flush() {
-    main.flush();
-    alternate.flush();
-    unsolicited.flush();
+  List<BatchSocket> getReadSockets() {
+    return List.of(main, alternate);
   }
 
   /** Counts the datagrams that a full buffer has dropped since the previous call. */
   void recordDrops(DataPlaneMetrics metrics) {
     for (BatchSocket socket : List.of(main, alternate, unsolicited)) {
-      metrics.drops.addCount(DropCause.RECEIVE_BUFFER_FULL, socket.takeDropCount());
+      synchronized (socket) {
+        metrics.drops.addCount(DropCause.RECEIVE_BUFFER_FULL, socket.takeDropCount());
+      }
       metrics.drops.addCount(DropCause.SEND_QUEUE_FULL, socket.takeUnsentCount());
     }
   }

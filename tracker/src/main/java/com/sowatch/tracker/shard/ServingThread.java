@@ -26,8 +26,6 @@ import com.sowatch.tracker.udp.SocketLoop;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -38,11 +36,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread and the port under one {@link ShardRuntime}. It receives, opens, decides, seals and
- * sends, so an exchange never changes threads. See journal/serving-thread.md.
+ * The thread under one {@link ShardRuntime}. It receives, opens, decides, seals and sends, so an
+ * exchange never changes threads. Only while it is busy, or shares its port, do other threads take
+ * over what needs no shard. See journal/serving-thread.md and journal/offloading.md.
  */
 final class ServingThread
-    implements Scheduler, ClientTransport<SealedRequest>, SocketLoop.Reader, AutoCloseable {
+    implements Scheduler, ClientTransport<ClientRequest>, SocketLoop.Reader, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServingThread.class);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int MAX_WAITING_CALL_COUNT = 4_096;
@@ -50,28 +49,28 @@ final class ServingThread
   /** Linux charges about 1 KB for a datagram; this covers 200,000 a second. */
   private static final int RECEIVED_BYTES_PER_MS = 200_000;
 
-  /** On a saturated processor, each thread of replication then has three times this one's share. */
-  private static final int NICE_INCREMENT = 5;
+  private static final int OFFLOAD_CHECK_INTERVAL_MS = 100;
 
   private static final int MIN_RECEIVE_BUFFER_BYTES = 4 << 20;
-  private static final int DROP_COUNT_INTERVAL_MS = 1_000;
   private static final LogThrottle BUFFER_WARNING_THROTTLE = new LogThrottle();
 
-  final ShardRuntime<SealedRequest> runtime;
+  final ShardRuntime<ClientRequest> runtime;
+  final RequestInbox inbox;
   private final NodeState node;
-  private final ServingPort port;
+  private final PortThreads port;
   private final SocketLoop loop;
   private final ReplySender replies;
+  private final RequestReceiver receiver;
   private final RequestDispatcher dispatcher;
-  private final SealedRequest.Pool requests = new SealedRequest.Pool();
   private final Semaphore callPermits = new Semaphore(MAX_WAITING_CALL_COUNT);
   private long wallClockOffsetMs;
-  private long dropsCountedMs = MonotonicClock.readMs();
+  private long offloadCheckedMs = MonotonicClock.readMs();
+  private volatile boolean isOffloading;
 
-  private ServingThread(NodeState node, String name, ServingPort port) throws IOException {
+  private ServingThread(NodeState node, String name, PortThreads port) throws IOException {
     this.node = node;
     this.port = port;
-    int bufferBytes = port.main().getReceiveBufferBytes();
+    int bufferBytes = port.receiveBufferBytes;
     runtime =
         new ShardRuntime<>(
             node.context,
@@ -81,9 +80,12 @@ final class ServingThread
             node.metrics.addThread(),
             new SplittableRandom());
     var keys = new ThreadKeys(node);
-    replies = new ReplySender(node, keys);
-    dispatcher = new RequestDispatcher(node, keys, port, replies, runtime);
-    loop = new SocketLoop(name, List.of(port.main(), port.alternate()), this);
+    var writer = new DatagramWriter(node, keys, port.sockets);
+    replies = new ReplySender(node, writer, new SenderThread(node, name + "-send", port.sockets));
+    receiver = new RequestReceiver(node, keys, port, writer);
+    dispatcher = new RequestDispatcher(node, keys, replies, runtime);
+    loop = new SocketLoop(name, port.sockets.getReadSockets(), this);
+    inbox = new RequestInbox(loop::signalInbox, node.metrics);
     if (bufferBytes < MIN_RECEIVE_BUFFER_BYTES && BUFFER_WARNING_THROTTLE.tryAcquire()) {
       LOGGER.info(
           "The UDP receive buffer has {} bytes; for heavy load, set net.core.rmem_max to 16777216",
@@ -93,19 +95,15 @@ final class ServingThread
 
   // Called from other threads.
 
-  /** Binds {@code address}, which is not read before {@link #startReceiving}. */
-  static ServingThread start(NodeState node, String name, InetSocketAddress address)
-      throws IOException {
-    ServingPort port = ServingPort.bindSockets(address);
-    try {
-      var thread = new ServingThread(node, name, port);
-      thread.loop.start();
-      thread.execute(() -> thread.loop.lowerPriority(NICE_INCREMENT));
-      return thread;
-    } catch (IOException e) {
-      port.close();
-      throw e;
-    }
+  /** The thread reads only its inbox until {@link #setSocketReader}. */
+  static ServingThread start(NodeState node, String name, PortThreads port) throws IOException {
+    var thread = new ServingThread(node, name, port);
+    thread.loop.setSocketReader(false);
+    thread.loop.setReading(true);
+    thread.loop.start();
+    thread.execute(ThreadPolicy::lowerPriority);
+    node.threads.add(thread);
+    return thread;
   }
 
   /** Runs {@code task} on the thread. The caller bounds the number of its waiting tasks. */
@@ -117,12 +115,17 @@ final class ServingThread
     }
   }
 
-  void startReceiving() {
-    execute(() -> loop.setReading(true));
+  void setSocketReader(boolean isSocketReader) {
+    loop.setSocketReader(isSocketReader);
   }
 
-  Endpoint getEndpoint() {
-    return port.main().getEndpoint();
+  boolean isLeading() {
+    return !runtime.getLedShardIds().isEmpty();
+  }
+
+  /** Returns whether the thread leaves its system calls and its cipher to other threads. */
+  boolean isOffloading() {
+    return isOffloading;
   }
 
   KeyRing getKeyRing() {
@@ -133,13 +136,25 @@ final class ServingThread
   void warmUpJit() {
     long startMs = readMs();
     int listCount =
-        new JitWarmUp(new LocalEndpoint(port.main(), getEndpoint()))
+        new JitWarmUp(new LocalEndpoint(port.sockets.main(), port.getEndpoint()))
             .runExchanges(WarmUpPhase.PROCESS::awaitCompiler);
     LOGGER.info("Warmed up with {} synthetic lists in {} ms", listCount, readMs() - startMs);
   }
 
+  void startLeadership(ShardLeader leader) {
+    execute(() -> {
+      runtime.startLeadership(leader);
+      updateOffloading();
+      port.selectSocketReader();
+    });
+  }
+
   void stopLeadership(int shardId) {
-    execute(() -> runtime.stopLeadership(shardId));
+    execute(() -> {
+      runtime.stopLeadership(shardId);
+      updateOffloading();
+      port.selectSocketReader();
+    });
   }
 
   <T> CompletableFuture<T> callShard(int shardId, ShardFunction<T> function) {
@@ -203,19 +218,30 @@ final class ServingThread
   @Override
   public void close() {
     loop.close();
-    port.close();
+    replies.close();
   }
 
   // Called on the thread.
 
   @Override
-  public void openDatagram(SealedRequest request) {
-    dispatcher.dispatchDatagram(request);
+  public void openDatagram(ClientRequest request) {
+    switch (request) {
+      case SealedRequest sealed -> {
+        OpenedRequest opened = receiver.openRequest(sealed, dispatcher);
+        if (opened != null && !receiver.forwardRequest(opened, this)) {
+          dispatcher.dispatchOwnRequest(opened);
+        }
+      }
+      case OpenedRequest opened -> dispatcher.dispatchForwardedRequest(opened);
+    }
   }
 
   @Override
-  public void releaseDatagram(SealedRequest request) {
-    requests.releaseRequest(request);
+  public void releaseDatagram(ClientRequest request) {
+    switch (request) {
+      case SealedRequest sealed -> receiver.releaseRequest(sealed);
+      case OpenedRequest opened -> inbox.releaseRequest(opened);
+    }
   }
 
   @Override
@@ -237,7 +263,8 @@ final class ServingThread
 
   @Override
   public void flush() {
-    port.flush();
+    receiver.flush();
+    replies.flush();
   }
 
   @Override
@@ -252,26 +279,38 @@ final class ServingThread
 
   @Override
   public boolean readSocket(BatchSocket socket) {
-    long nowMs = readMs();
-    int readCount = 0;
-    boolean isSocketEmpty = false;
-    while (!isSocketEmpty && readCount < ShardRuntime.MAX_READ_COUNT) {
-      int count = socket.receiveBatch();
-      for (int index = 0; index < count; index++) {
-        runtime.addDatagram(requests.copyDatagram(socket, index, nowMs));
-      }
-      readCount += count;
-      isSocketEmpty = count < socket.getBatchSize();
-    }
-    if (nowMs - dropsCountedMs >= DROP_COUNT_INTERVAL_MS) {
-      dropsCountedMs = nowMs;
-      port.recordDrops(node.metrics);
-    }
-    return isSocketEmpty;
+    return receiver.readSocket(socket, ShardRuntime.MAX_READ_COUNT, runtime::addDatagram);
+  }
+
+  @Override
+  public void readInbox() {
+    inbox.drainRequests(runtime::addDatagram, readMs());
   }
 
   @Override
   public void finishRead(boolean areSocketsEmpty) {
     runtime.finishRead(areSocketsEmpty);
+    if (readMs() - offloadCheckedMs >= OFFLOAD_CHECK_INTERVAL_MS) {
+      updateOffloading();
+    }
+  }
+
+  private void updateOffloading() {
+    offloadCheckedMs = readMs();
+    double utilization = runtime.getAdmissionController().getUtilization();
+    boolean shouldOffload =
+        isLeading()
+            && node.threadPolicy.shouldOffload(isOffloading, utilization, this::sumUtilizations);
+    if (shouldOffload != isOffloading) {
+      isOffloading = shouldOffload;
+      replies.setOffloading(shouldOffload);
+      port.selectSocketReader();
+    }
+  }
+
+  private double sumUtilizations() {
+    return node.threads.stream()
+        .mapToDouble(thread -> Math.min(1, thread.runtime.getLoad().utilization()))
+        .sum();
   }
 }

@@ -110,7 +110,7 @@ final class ShardReplica implements StateMachine {
         term,
         table.getRecordCount(),
         MonotonicClock.readMs() - startMs);
-    thread.execute(() -> thread.runtime.startLeadership(leader));
+    thread.startLeadership(leader);
   }
 
   @Override

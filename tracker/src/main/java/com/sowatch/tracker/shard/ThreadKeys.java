@@ -4,7 +4,7 @@ import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.wire.GatewayTrailer;
 import com.sowatch.protocol.wire.TrackerCodec;
 
-/** The ciphers of one serving thread, for its tracker's current key ring. Not thread-safe. */
+/** The ciphers of one thread, for its tracker's current key ring. Not thread-safe. */
 final class ThreadKeys {
   private final NodeState node;
   private KeyRing keyRing;

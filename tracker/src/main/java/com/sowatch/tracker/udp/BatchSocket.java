@@ -13,12 +13,14 @@ import com.sowatch.tracker.linux.Libc.Function;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A UDP socket that receives and sends many datagrams in one system call. A wildcard socket serves
- * both address families. Not thread-safe. See journal/serving-thread.md.
+ * A UDP socket that receives many datagrams in one system call, and sends those of {@link
+ * SendQueue}s. A wildcard socket serves both address families. A thread that receives, or reads a
+ * counter, must hold the socket's monitor if another may do so too. See journal/serving-thread.md.
  */
 public final class BatchSocket implements AutoCloseable {
   /** The longest datagram that {@link #copyPayload} writes. */
@@ -51,20 +53,19 @@ public final class BatchSocket implements AutoCloseable {
   private static final int SCRATCH_VALUE_BYTES = 64;
 
   final int descriptor;
-  private final boolean isWildcard;
+  final int family;
+  final boolean isWildcard;
   private final Endpoint endpoint;
   private final MessageVector received;
-  private final MessageVector queued;
   private final ByteBuffer scratch = Libc.allocate(SCRATCH_VALUE_BYTES + Integer.BYTES);
   private final long scratchAddress = Libc.getAddress(scratch);
+  private final AtomicInteger unsentCount = new AtomicInteger();
   private LocalEndpoint lastLocalEndpoint;
   private int receivedCount;
-  private int queuedCount;
-  private int unsentCount;
   private int reportedDropCount;
 
   /**
-   * @param batchSize the most datagrams in one system call
+   * @param batchSize the most datagrams that one system call receives
    * @param bufferBytes for each direction. The kernel may grant less
    */
   public BatchSocket(InetSocketAddress address, int batchSize, int bufferBytes) throws IOException {
@@ -77,18 +78,18 @@ public final class BatchSocket implements AutoCloseable {
       family = AF_INET;
       result = Libc.call(Function.SOCKET, family, SOCK_DGRAM_CLOEXEC, 0);
     }
+    this.family = family;
     descriptor = Libc.checkResult(result, "open a UDP socket for " + address);
     try {
-      setOptions(family, bufferBytes);
+      setOptions(bufferBytes);
       Endpoint bound = isWildcard ? new Endpoint(0, 0, requested.port()) : requested;
-      endpoint = requested.withPort(bindSocket(family, bound, address));
+      endpoint = requested.withPort(bindSocket(bound, address));
     } catch (IOException e) {
       close();
       throw e;
     }
     lastLocalEndpoint = new LocalEndpoint(this, endpoint);
     received = new MessageVector(batchSize, family, isWildcard);
-    queued = new MessageVector(batchSize, family, isWildcard);
   }
 
   /** May be called from any thread. */
@@ -143,14 +144,8 @@ public final class BatchSocket implements AutoCloseable {
     return lastLocalEndpoint;
   }
 
-  void writeDatagram(byte[] payload, int offset, int length, Endpoint from, Endpoint to) {
-    queued.setMessage(queuedCount++, payload, offset, length, from, to);
-    if (queuedCount == queued.capacity) {
-      flush();
-    }
-  }
-
-  public void flush() {
+  /** Sends the first {@code queuedCount} messages. May be called from any thread. */
+  void sendMessages(MessageVector queued, int queuedCount) {
     int index = 0;
     while (index < queuedCount) {
       long headers = queued.getHeaderAddress(index);
@@ -158,7 +153,7 @@ public final class BatchSocket implements AutoCloseable {
       if (result >= 0) {
         index += result;
       } else if (result == -Libc.EAGAIN) {
-        unsentCount += queuedCount - index;
+        unsentCount.addAndGet(queuedCount - index);
         index = queuedCount;
       } else if (result != -Libc.EINTR) {
         // The error is that of one datagram, such as a recipient without a route.
@@ -166,14 +161,11 @@ public final class BatchSocket implements AutoCloseable {
         index++;
       }
     }
-    queuedCount = 0;
   }
 
   /** Returns the datagrams that found the send buffer full since the previous call. */
   public int takeUnsentCount() {
-    int count = unsentCount;
-    unsentCount = 0;
-    return count;
+    return unsentCount.getAndSet(0);
   }
 
   /** Returns the datagrams that found the receive buffer full since the previous call. */
@@ -189,7 +181,7 @@ public final class BatchSocket implements AutoCloseable {
     Libc.call(Function.CLOSE, descriptor, 0, 0);
   }
 
-  private void setOptions(int family, int bufferBytes) throws IOException {
+  private void setOptions(int bufferBytes) throws IOException {
     setOption(SOL_SOCKET, SO_RCVBUF, bufferBytes);
     setOption(SOL_SOCKET, SO_SNDBUF, bufferBytes);
     setOption(SOL_SOCKET, SO_PRIORITY, TC_PRIO_BULK);
@@ -204,7 +196,7 @@ public final class BatchSocket implements AutoCloseable {
   }
 
   /** Returns the port. */
-  private int bindSocket(int family, Endpoint local, InetSocketAddress address) throws IOException {
+  private int bindSocket(Endpoint local, InetSocketAddress address) throws IOException {
     scratch.put(0, new byte[SCRATCH_VALUE_BYTES]);
     SocketAddresses.writeEndpoint(scratch, 0, family, local);
     Libc.checkResult(

@@ -1,7 +1,6 @@
 package com.sowatch.tracker.udp;
 
 import com.sowatch.protocol.Endpoint;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,16 +25,5 @@ public record LocalEndpoint(
   /** Returns the endpoint of {@code other} on this address. */
   public LocalEndpoint withSocket(BatchSocket other) {
     return new LocalEndpoint(other, endpoint.withPort(other.getEndpoint().port()));
-  }
-
-  /** Queues a copy of a datagram until {@link BatchSocket#flush}, or until the batch is full. */
-  public void writeDatagram(byte[] payload, int offset, int length, Endpoint recipient) {
-    if (gateway == null) {
-      socket.writeDatagram(payload, offset, length, endpoint, recipient);
-      return;
-    }
-    ByteBuffer relayed = ByteBuffer.allocate(length + Long.BYTES);
-    relayed.put(payload, offset, length).putLong(gateway.connectionId());
-    socket.writeDatagram(relayed.array(), 0, relayed.limit(), endpoint, gateway.endpoint());
   }
 }

@@ -16,15 +16,18 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * A thread that waits for its sockets, its timers and other threads' tasks, and for nothing else. A
- * turn reads the sockets, and then runs the tasks and timers that were due. Methods are for that
- * thread unless they say otherwise.
+ * A thread that waits for its sockets, its inbox, its timers and other threads' tasks, and for
+ * nothing else. A turn reads the inbox and the sockets, and then runs the tasks and timers that
+ * were due. Methods are for that thread unless they say otherwise.
  */
 public final class SocketLoop implements Executor, AutoCloseable {
   /** Receives from the sockets. */
   public interface Reader {
     /** Returns whether {@code socket} is empty afterwards. */
     boolean readSocket(BatchSocket socket);
+
+    /** Takes all that other threads have announced with {@link #signalInbox}. */
+    default void readInbox() {}
 
     /** Ends a turn's reads. */
     void finishRead(boolean areSocketsEmpty);
@@ -60,10 +63,12 @@ public final class SocketLoop implements Executor, AutoCloseable {
   /** Whoever clears this flag wakes the thread. */
   private final AtomicBoolean isWaiting = new AtomicBoolean();
 
+  private final AtomicBoolean isInboxSignaled = new AtomicBoolean();
   private volatile boolean isClosed;
+  private volatile boolean isReading;
+  private volatile boolean isSocketReader = true;
   private boolean isEventClosed;
   private long timerCount;
-  private boolean isReading;
 
   /** Reading is off at first. */
   public SocketLoop(String name, List<BatchSocket> sockets, Reader reader) throws IOException {
@@ -97,9 +102,20 @@ public final class SocketLoop implements Executor, AutoCloseable {
     wakeThread();
   }
 
-  /** Raises the thread's nice value, which needs no privilege. Linux has one for each thread. */
-  public void lowerPriority(int niceIncrement) {
-    Libc.call(Function.NICE, niceIncrement, 0, 0);
+  /** Has the thread read its inbox as soon as reading is on. May be called from any thread. */
+  public void signalInbox() {
+    isInboxSignaled.set(true);
+    if (isReading) {
+      wakeThread();
+    }
+  }
+
+  /** With false, the thread leaves the sockets to another. May be called from any thread. */
+  public void setSocketReader(boolean newIsSocketReader) {
+    if (isSocketReader != newIsSocketReader) {
+      isSocketReader = newIsSocketReader;
+      wakeThread();
+    }
   }
 
   /** Runs {@code task} after {@code delayMs}, and after any read that is due. */
@@ -107,7 +123,7 @@ public final class SocketLoop implements Executor, AutoCloseable {
     timers.add(new Timer(MonotonicClock.readMs() + delayMs, timerCount++, task));
   }
 
-  /** While reading is off, datagrams wait in the receive buffer and do not wake the thread. */
+  /** While reading is off, datagrams wait in the receive buffer or the inbox, and wake nobody. */
   public void setReading(boolean newIsReading) {
     isReading = newIsReading;
   }
@@ -156,14 +172,12 @@ public final class SocketLoop implements Executor, AutoCloseable {
   }
 
   private void runTurn() {
-    int entryCount = isReading ? sockets.size() + 1 : 1;
-    if (pollDescriptors(entryCount) > 0) {
-      if (isReady(0)) {
-        long valueAddress = pollAddress + pollEntries.capacity() - Long.BYTES;
-        Libc.call(Function.READ_EVENT, eventDescriptor, valueAddress, 0);
-      }
-      readSockets(entryCount);
+    int entryCount = pollDescriptors();
+    if (entryCount > 0 && isReady(0)) {
+      long valueAddress = pollAddress + pollEntries.capacity() - Long.BYTES;
+      Libc.call(Function.READ_EVENT, eventDescriptor, valueAddress, 0);
     }
+    readSockets(entryCount);
     for (int count = 0; count < MAX_TASK_COUNT_PER_TURN && !tasks.isEmpty(); count++) {
       tasks.remove().run();
     }
@@ -179,7 +193,10 @@ public final class SocketLoop implements Executor, AutoCloseable {
   /** A read that fails in every turn must not keep the tasks and timers from running. */
   private void readSockets(int entryCount) {
     try {
-      boolean hasRead = false;
+      boolean hasRead = isReading && isInboxSignaled.getAndSet(false);
+      if (hasRead) {
+        reader.readInbox();
+      }
       boolean areSocketsEmpty = true;
       for (int index = 1; index < entryCount; index++) {
         if (isReady(index)) {
@@ -195,16 +212,18 @@ public final class SocketLoop implements Executor, AutoCloseable {
     }
   }
 
-  private int pollDescriptors(int entryCount) {
+  /** Returns the number of entries that have a result. */
+  private int pollDescriptors() {
     long timeoutMs =
         timers.isEmpty()
             ? Integer.MAX_VALUE
             : Math.clamp(timers.element().dueMs - MonotonicClock.readMs(), 0, Integer.MAX_VALUE);
     isWaiting.set(timeoutMs > 0);
-    boolean hasWork = isClosed || !tasks.isEmpty();
+    int entryCount = isReading && isSocketReader ? sockets.size() + 1 : 1;
+    boolean hasWork = isClosed || !tasks.isEmpty() || (isReading && isInboxSignaled.get());
     int readyCount = Libc.call(Function.POLL, pollAddress, entryCount, hasWork ? 0 : timeoutMs);
     isWaiting.set(false);
-    return readyCount;
+    return readyCount > 0 ? entryCount : 0;
   }
 
   private boolean isReady(int index) {

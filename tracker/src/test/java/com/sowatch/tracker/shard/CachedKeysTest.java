@@ -26,20 +26,30 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In each test the leader has acknowledged the viewer, so it has cached its key and its pass. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class CachedKeysTest {
   private static final long VIEWER_ID = 2;
 
   @TempDir private Path directory;
   private DataPlaneCluster cluster;
+  @Parameter private boolean isOffloading;
   private DataPlane leader;
   private TestClient viewer;
   private AccessPass pass;
 
   @BeforeEach
   void acknowledgeViewer() throws IOException {
-    cluster = new DataPlaneCluster(directory, 10_000);
+    cluster =
+        new DataPlaneCluster(
+            directory,
+            10_000,
+            isOffloading ? DataPlaneCluster.ALWAYS_OFFLOADING : ThreadPolicy.DEFAULT);
     viewer = new TestClient(cluster.issueCredential(Role.VIEWER, VIEWER_ID));
     pass = cluster.issuePass(VIEWER_ID, TITLE_ID);
     viewer.setAccessPass(pass);

@@ -41,6 +41,7 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
   static final InetSocketAddress ANY_LOOPBACK_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   static final Set<Integer> NODE_IDS = Set.of(1, 2, 3);
+  static final ThreadPolicy ALWAYS_OFFLOADING = new ThreadPolicy(() -> 8, 0, 0);
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
 
   record Node(int id, ReplicationHost host, DataPlane dataPlane, HttpService http) {
@@ -57,6 +58,7 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
   private final TlsFiles tls;
   private final Path directory;
   private final DataPlaneSettings settings;
+  private final ThreadPolicy threadPolicy;
   private final ClusterIdentity identity =
       ClusterIdentity.deriveFromSecrets(keyRing.deriveSecrets("cluster"));
   private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
@@ -64,6 +66,12 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
   private final AtomicBoolean isFailureArmed = new AtomicBoolean();
 
   DataPlaneCluster(Path directory, int maxExchangesPerSecond) throws IOException {
+    this(directory, maxExchangesPerSecond, ThreadPolicy.DEFAULT);
+  }
+
+  DataPlaneCluster(Path directory, int maxExchangesPerSecond, ThreadPolicy threadPolicy)
+      throws IOException {
+    this.threadPolicy = threadPolicy;
     this.directory = directory;
     tls = new TlsFiles(directory.resolve("certificate.pem"), directory.resolve("key.pem"));
     tls.generateSelfSigned(List.of("127.0.0.1"), Duration.ofDays(1));
@@ -84,7 +92,7 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
               this::resolveAddress,
               HostSettings.DEFAULT_ELECTION_TIMEOUT,
               HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
-      DataPlane dataPlane = DataPlane.start(nodeId, settings, keyRing, _ -> this);
+      DataPlane dataPlane = DataPlane.start(nodeId, settings, keyRing, _ -> this, threadPolicy);
       ReplicationHost host = ReplicationHost.start(hostSettings);
       HttpService http = new HttpService(ANY_LOOPBACK_PORT, tls, _ -> null);
       dataPlane.createExchangeHandler(host.getMessenger()).addRoutes(http);

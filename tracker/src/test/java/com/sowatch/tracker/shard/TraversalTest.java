@@ -36,8 +36,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Probes and notices on real sockets, where the endpoint that a datagram leaves from matters. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class TraversalTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -45,6 +50,7 @@ class TraversalTest {
 
   private final List<DatagramChannel> channels = new ArrayList<>();
   private DataPlaneCluster cluster;
+  @Parameter private boolean isOffloading;
 
   /** A viewer that keeps the origin of each datagram. */
   private final class RawClient {
@@ -141,7 +147,11 @@ class TraversalTest {
 
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new DataPlaneCluster(directory, 10_000);
+    cluster =
+        new DataPlaneCluster(
+            directory,
+            10_000,
+            isOffloading ? DataPlaneCluster.ALWAYS_OFFLOADING : ThreadPolicy.DEFAULT);
   }
 
   @AfterEach

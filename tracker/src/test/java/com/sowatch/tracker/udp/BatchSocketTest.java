@@ -33,8 +33,9 @@ class BatchSocketTest {
         byte[] copy = new byte[socket.getLength(0)];
         socket.copyPayload(0, copy);
 
-        socket.getDestination(0).writeDatagram(copy, 0, copy.length, socket.getOrigin(0));
-        socket.flush();
+        var queue = new SendQueue(socket);
+        queue.writeDatagram(copy, 0, copy.length, socket.getDestination(0), socket.getOrigin(0));
+        queue.flush();
 
         assertThat(receivePayload(client)).isEqualTo(payload);
       }
@@ -47,9 +48,10 @@ class BatchSocketTest {
         DatagramSocket client = connectClient("127.0.0.1", socket)) {
       var local = new LocalEndpoint(socket, socket.getEndpoint());
       Endpoint recipient = socket.getEndpoint().withPort(client.getLocalPort());
+      var queue = new SendQueue(socket);
       for (byte index = 0; index < 3 * BATCH_SIZE; index++) {
-        local.writeDatagram(
-            new byte[] {index}, 0, 1, index % 3 == 0 ? recipient.withPort(0) : recipient);
+        queue.writeDatagram(
+            new byte[] {index}, 0, 1, local, index % 3 == 0 ? recipient.withPort(0) : recipient);
       }
 
       for (int index : new int[] {1, 2, 4, 5, 7, 8, 10, 11}) {

@@ -35,8 +35,8 @@ class SocketLoopTest implements SocketLoop.Reader {
   @Test
   void runsTimersButReadsOnlyWhileReadingIsOn() throws InterruptedException {
     loop.execute(() -> {
-      socket.writeDatagram(new byte[1], 0, 1, socket.getEndpoint(), socket.getEndpoint());
-      socket.flush();
+      sendDatagram();
+      loop.signalInbox();
       loop.scheduleTask(() -> events.add("second timer"), 60);
       loop.scheduleTask(() -> events.add("first timer"), 30);
     });
@@ -44,6 +44,22 @@ class SocketLoopTest implements SocketLoop.Reader {
     assertThat(events.poll(10, SECONDS)).isEqualTo("second timer");
 
     loop.execute(() -> loop.setReading(true));
+
+    assertThat(events.poll(10, SECONDS)).isEqualTo("inbox");
+    assertThat(events.poll(10, SECONDS)).isEqualTo("read 1");
+  }
+
+  @Test
+  void readsOnlyItsInboxWhileItIsNotTheSocketReader() throws InterruptedException {
+    loop.setSocketReader(false);
+    loop.execute(() -> loop.setReading(true));
+    sendDatagram();
+    for (int i = 0; i < 2_000; i++) {
+      loop.signalInbox();
+      assertThat(events.poll(10, SECONDS)).isEqualTo("inbox");
+    }
+
+    loop.setSocketReader(true);
 
     assertThat(events.poll(10, SECONDS)).isEqualTo("read 1");
   }
@@ -70,7 +86,19 @@ class SocketLoopTest implements SocketLoop.Reader {
   }
 
   @Override
+  public void readInbox() {
+    events.add("inbox");
+  }
+
+  @Override
   public void finishRead(boolean areSocketsEmpty) {}
+
+  private void sendDatagram() {
+    var queue = new SendQueue(socket);
+    var source = new LocalEndpoint(socket, socket.getEndpoint());
+    queue.writeDatagram(new byte[1], 0, 1, source, socket.getEndpoint());
+    queue.flush();
+  }
 
   private void repeatTimer() {
     loop.scheduleTask(this::repeatTimer, 0);
