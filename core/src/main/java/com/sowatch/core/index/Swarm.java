@@ -7,6 +7,8 @@ import com.sowatch.core.flat.Rows;
 import com.sowatch.core.hint.UpgradeCandidates;
 import com.sowatch.core.member.Members;
 import com.sowatch.core.member.Playbacks;
+import com.sowatch.core.routing.ShardLoad;
+import com.sowatch.core.routing.SplitPlanner;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Reachability;
 import java.util.Arrays;
@@ -37,6 +39,7 @@ public final class Swarm {
   // Since the last load report.
   private int exchangeCount;
   private long viewingMs;
+  private long refusedMs;
   private int joinCount;
   private long @Nullable [] sampleKeys;
 
@@ -70,8 +73,18 @@ public final class Swarm {
   /** {@code exchangeViewingMs} is the viewing time that the exchange stands for. */
   public void recordExchange(long localityKey, boolean isJoin, long exchangeViewingMs, long nowMs) {
     viewingMs += exchangeViewingMs;
-    lastDemandMs = nowMs;
     joinCount += isJoin ? 1 : 0;
+    recordDemand(localityKey, nowMs);
+  }
+
+  /** The refused viewer waits for {@code retryMs}. */
+  public void recordRefusedJoin(long localityKey, int retryMs, long nowMs) {
+    refusedMs += retryMs;
+    recordDemand(localityKey, nowMs);
+  }
+
+  private void recordDemand(long localityKey, long nowMs) {
+    lastDemandMs = nowMs;
     int sampleIndex = exchangeCount++ - SAMPLE_THRESHOLD;
     if (sampleIndex >= 0 && sampleIndex < SAMPLE_SIZE) {
       if (sampleKeys == null) {
@@ -159,7 +172,21 @@ public final class Swarm {
     return joinCount;
   }
 
-  List<Long> getSampleKeys() {
+  ShardLoad.TitleLoad createLoad(boolean isSplit, double windowMs) {
+    int viewerCount = (int) (viewingMs / windowMs);
+    int refusedCount = (int) (refusedMs / windowMs);
+    double joinsPerSecond = joinCount * 1_000.0 / windowMs;
+    boolean needsKeys =
+        isSplit || SplitPlanner.isSplittable(viewerCount + refusedCount, joinsPerSecond);
+    return new ShardLoad.TitleLoad(
+        titleId,
+        viewerCount,
+        joinsPerSecond,
+        needsKeys ? getSampleKeys() : List.of(),
+        refusedCount);
+  }
+
+  private List<Long> getSampleKeys() {
     int keyCount = Math.clamp(exchangeCount - (long) SAMPLE_THRESHOLD, 0, SAMPLE_SIZE);
     return sampleKeys == null ? List.of() : Arrays.stream(sampleKeys, 0, keyCount).boxed().toList();
   }
@@ -167,6 +194,7 @@ public final class Swarm {
   void resetLoad() {
     exchangeCount = 0;
     viewingMs = 0;
+    refusedMs = 0;
     joinCount = 0;
   }
 

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** The shard's swarms, the peers' entries in their tries, and the load that they cause. */
 @SuppressWarnings("EnumOrdinal") // Ordinals are kept in flat columns, and never logged.
 public final class SwarmRegistry {
-  private static final int REPORTED_TITLE_COUNT = 8;
+  private static final int REPORTED_TITLE_COUNT = 16;
   private static final int IDLE_RETENTION_MS = 30_000;
 
   private static final RowLayout.Segment SEGMENT = MemberLayout.SWARM_REGISTRY;
@@ -138,6 +138,13 @@ public final class SwarmRegistry {
 
   public Swarm getSwarm(int titleId) {
     return swarms.computeIfAbsent(titleId, Swarm::new);
+  }
+
+  /** Counts a refused join toward the title's load, unless the shard has no room for its swarm. */
+  public void recordRefusedJoin(int titleId, long localityKey, int retryMs, long nowMs) {
+    if (swarms.size() < maxSwarmCount || swarms.containsKey(titleId)) {
+      getSwarm(titleId).recordRefusedJoin(localityKey, retryMs, nowMs);
+    }
   }
 
   public @Nullable Swarm findSwarm(int titleId) {
@@ -304,12 +311,7 @@ public final class SwarmRegistry {
     reported.addAll(busiest);
     List<ShardLoad.TitleLoad> titles =
         reported.stream()
-            .map(swarm ->
-                new ShardLoad.TitleLoad(
-                    swarm.titleId,
-                    (int) (swarm.getViewingMs() / windowMs),
-                    swarm.getJoinCount() * 1_000.0 / windowMs,
-                    swarm.getSampleKeys()))
+            .map(swarm -> swarm.createLoad(splitTitleIds.contains(swarm.titleId), windowMs))
             .toList();
     for (Iterator<Swarm> iterator = swarms.values().iterator(); iterator.hasNext(); ) {
       Swarm swarm = iterator.next();

@@ -1,100 +1,160 @@
 package com.sowatch.core.routing;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.DoubleSummaryStatistics;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Optional;
 
 /**
- * Moves whole titles from the largest shards to the smallest, as splits with one partition. Hashing
- * alone leaves the largest shard 20 to 40% above the mean. See journal/sharding.md.
+ * Moves titles and partitions from the shards with the most demand to those with the least. Hashing
+ * alone leaves the largest shard 20 to 40% above the mean. See journal/demand-balancing.md.
  */
 final class ShardBalancer {
   /** A moved title returns to its home shard below this share of the mean shard. */
-  static final double RETURN_SHARE = 0.015;
+  static final double RETURN_SHARE = 0.005;
 
   private static final double MIN_MOVED_SHARE = 2 * RETURN_SHARE;
   private static final double MAX_SHARD_RATIO = 1.1;
 
-  /** A smaller shard takes under a third of its thread, which is not worth a move. */
-  private static final int MIN_SHARD_VIEWER_COUNT = 100_000;
+  // A shard below either limit is not worth a move.
+  private static final int MIN_SHARD_VIEWER_COUNT = 10_000;
+  private static final double MIN_UTILIZATION = 0.25;
 
-  /** A new leader understates its viewers, and a title's viewers move, for less than this time. */
-  private static final int WINDOW_MS = 30_000;
+  /** A failover distorts the rates, and a starved tracker keeps its shards, for less than this. */
+  private static final int WINDOW_MS = 20_000;
 
-  /** By shard id, its size over the mean in each report of the current window. */
-  private List<DoubleSummaryStatistics> ratios = List.of();
+  /** Viewers move at their next refresh, and send to both shards until their leases have ended. */
+  private static final int SETTLING_MS = 45_000;
 
-  private long windowStartMs;
+  /** {@code ratios} has each shard's size over the mean, by shard id. */
+  private record Sample(long timeMs, double[] ratios) {}
 
-  /** Call with each set of reports. At the end of a window, adds the moves to {@code splits}. */
+  private final Deque<Sample> window = new ArrayDeque<>();
+  private final Map<Integer, Long> settledMsByShardId = new HashMap<>();
+  private final Map<Integer, Long> settledMsByTitleId = new HashMap<>();
+
+  /** Returns whether the title's joins may be those of viewers that this balancer has moved. */
+  boolean isMoving(int titleId, long nowMs) {
+    return nowMs < settledMsByTitleId.getOrDefault(titleId, nowMs);
+  }
+
+  /** Call with each set of reports. Adds the moves that are due to {@code splits}. */
   void planMoves(
       RoutingTable routing,
-      Collection<ShardLoad> loads,
+      List<ShardDemand> demands,
       Map<Integer, TitleSplit> splits,
       long nowMs) {
+    settledMsByShardId.values().removeIf(settledMs -> nowMs >= settledMs);
+    settledMsByTitleId.values().removeIf(settledMs -> nowMs >= settledMs);
     // While shards are added, the new ones are still filling.
-    if (loads.size() < routing.createdShardCount()
-        || routing.migration() != null
-        || loads.size() > routing.directory().getShardCount()) {
-      ratios = List.of();
+    if (routing.migration() != null
+        || routing.createdShardCount() > routing.directory().getShardCount()
+        || (!window.isEmpty() && window.element().ratios.length != routing.createdShardCount())) {
+      window.clear();
       return;
     }
-    if (ratios.size() != loads.size()) {
-      ratios = Stream.generate(DoubleSummaryStatistics::new).limit(loads.size()).toList();
-      windowStartMs = nowMs;
+    if (demands.size() != routing.createdShardCount()) {
+      return;
     }
     double meanSize =
-        Math.max(1, loads.stream().mapToInt(ShardLoad::viewerCount).average().orElse(0));
-    loads.forEach(load -> ratios.get(load.shardId()).accept(load.viewerCount() / meanSize));
-    if (nowMs - windowStartMs < WINDOW_MS) {
+        Math.max(1, demands.stream().mapToDouble(ShardDemand::size).average().orElse(0));
+    double[] ratios = new double[demands.size()];
+    demands.forEach(demand -> ratios[demand.getShardId()] = demand.size() / meanSize);
+    window.add(new Sample(nowMs, ratios));
+    if (nowMs - window.element().timeMs < WINDOW_MS) {
       return;
     }
-    List<ShardLoad> targets = new ArrayList<>(loads);
-    targets.sort(Comparator.comparingDouble(this::getMaxRatio));
-    for (ShardLoad source :
-        loads.stream()
-            .filter(load -> load.viewerCount() >= MIN_SHARD_VIEWER_COUNT)
-            .filter(load -> getMinRatio(load) > MAX_SHARD_RATIO)
-            .sorted(Comparator.comparingDouble(this::getMinRatio).reversed())
-            .toList()) {
-      ShardLoad target = targets.removeFirst();
-      double gap = meanSize * (getMinRatio(source) - getMaxRatio(target));
-      source.titles().stream()
-          .filter(title -> isHostedWhole(routing, splits, title.titleId(), source.shardId()))
-          .filter(title -> title.viewerCount() >= MIN_MOVED_SHARE * meanSize)
-          // A larger title would leave the target about as large as the source was.
-          .filter(title -> title.viewerCount() <= gap - MIN_MOVED_SHARE * meanSize)
-          .min(Comparator.comparingDouble(title -> Math.abs(title.viewerCount() - gap / 2)))
-          .ifPresent(title -> moveTitle(routing, splits, title.titleId(), target.shardId()));
+    // A shard is a source by its lowest ratio, and a target by its highest.
+    double[] minRatios = ratios.clone();
+    double[] maxRatios = ratios.clone();
+    for (Sample sample : window) {
+      for (int shardId = 0; shardId < ratios.length; shardId++) {
+        minRatios[shardId] = Math.min(minRatios[shardId], sample.ratios[shardId]);
+        maxRatios[shardId] = Math.max(maxRatios[shardId], sample.ratios[shardId]);
+      }
     }
-    ratios = List.of();
+    window.removeIf(sample -> nowMs - sample.timeMs >= WINDOW_MS);
+    List<ShardDemand> settled =
+        demands.stream()
+            .filter(each -> !settledMsByShardId.containsKey(each.getShardId()))
+            .toList();
+    List<Integer> targetIds =
+        settled.stream()
+            .filter(each -> each.utilization() < ShardDemand.HIGH_UTILIZATION)
+            .map(ShardDemand::getShardId)
+            .toList();
+    var round = new Round(routing, splits, meanSize, targetIds, maxRatios, nowMs);
+    settled.stream()
+        .filter(each -> each.size() >= MIN_SHARD_VIEWER_COUNT)
+        .filter(each -> each.utilization() >= MIN_UTILIZATION)
+        .filter(each -> minRatios[each.getShardId()] > MAX_SHARD_RATIO)
+        .sorted(Comparator.comparingDouble(each -> -minRatios[each.getShardId()]))
+        .forEach(source -> moveTitles(source, minRatios[source.getShardId()], round));
   }
 
-  private double getMinRatio(ShardLoad load) {
-    return ratios.get(load.shardId()).getMin();
+  /** {@code splits} and {@code targetRatios}, by shard id, include the moves so far. */
+  private record Round(
+      RoutingTable routing,
+      Map<Integer, TitleSplit> splits,
+      double meanSize,
+      List<Integer> targetIds,
+      double[] targetRatios,
+      long nowMs) {
+    TitleSplit getSplit(int titleId) {
+      return splits.getOrDefault(titleId, TitleSplit.createWhole(routing.findHomeShard(titleId)));
+    }
+
+    double computeShare(ShardLoad.TitleLoad title) {
+      return title.getDemandCount() / meanSize;
+    }
   }
 
-  private double getMaxRatio(ShardLoad load) {
-    return ratios.get(load.shardId()).getMax();
+  /** Moves the fewest titles that bring {@code source} near the mean. */
+  private void moveTitles(ShardDemand source, double sourceRatio, Round round) {
+    int sourceId = source.getShardId();
+    List<ShardLoad.TitleLoad> candidates = new ArrayList<>(source.load().titles());
+    candidates.removeIf(title ->
+        !round.getSplit(title.titleId()).containsShard(sourceId)
+            || round.computeShare(title) < MIN_MOVED_SHARE);
+    double ratio = sourceRatio;
+    while (ratio > 1 + (MAX_SHARD_RATIO - 1) / 2 && !round.targetIds.isEmpty()) {
+      int targetId =
+          round.targetIds.stream()
+              .min(Comparator.comparingDouble(id -> round.targetRatios[id]))
+              .orElseThrow();
+      // A larger title would make the target a source, or about as large as the source was.
+      double maxShare =
+          Math.min(ratio - MIN_MOVED_SHARE, MAX_SHARD_RATIO) - round.targetRatios[targetId];
+      double excessShare = (ratio - 1) / source.sizePerViewer();
+      Optional<ShardLoad.TitleLoad> best =
+          candidates.stream()
+              .filter(title -> round.computeShare(title) <= maxShare)
+              .min(
+                  Comparator.comparingDouble(
+                      title -> Math.abs(round.computeShare(title) - excessShare)));
+      if (best.isEmpty()) {
+        return;
+      }
+      candidates.remove(best.get());
+      ratio -= round.computeShare(best.get()) * source.sizePerViewer();
+      round.targetRatios[targetId] += round.computeShare(best.get());
+      moveTitle(best.get().titleId(), sourceId, targetId, round);
+    }
   }
 
-  private static boolean isHostedWhole(
-      RoutingTable routing, Map<Integer, TitleSplit> splits, int titleId, int shardId) {
-    return splits
-        .getOrDefault(titleId, TitleSplit.createWhole(routing.findHomeShard(titleId)))
-        .equals(TitleSplit.createWhole(shardId));
-  }
-
-  private static void moveTitle(
-      RoutingTable routing, Map<Integer, TitleSplit> splits, int titleId, int shardId) {
-    if (shardId == routing.findHomeShard(titleId)) {
-      splits.remove(titleId);
+  private void moveTitle(int titleId, int sourceId, int targetId, Round round) {
+    TitleSplit split = round.getSplit(titleId).replaceShard(sourceId, targetId);
+    if (split.equals(TitleSplit.createWhole(round.routing.findHomeShard(titleId)))) {
+      round.splits.remove(titleId);
     } else {
-      splits.put(titleId, TitleSplit.createWhole(shardId));
+      round.splits.put(titleId, split);
     }
+    settledMsByTitleId.put(titleId, round.nowMs + SETTLING_MS);
+    settledMsByShardId.put(targetId, round.nowMs + SETTLING_MS);
+    settledMsByShardId.put(sourceId, round.nowMs + SETTLING_MS);
   }
 }

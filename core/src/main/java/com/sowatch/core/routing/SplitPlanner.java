@@ -53,17 +53,32 @@ public final class SplitPlanner {
   private final Map<Integer, Long> coolSinceMs = new HashMap<>();
   private final Map<Integer, Long> unevenSinceMs = new HashMap<>();
 
-  /** Returns the splits that should replace those of {@code routing}; equal if none should. */
+  /**
+   * Returns the splits that should replace those of {@code routing}; equal if none should.
+   *
+   * @param usages by shard id; a shard without an entry counts by its viewers
+   */
   public Map<Integer, TitleSplit> planSplits(
-      RoutingTable routing, Collection<ShardLoad> loads, long nowMs) {
+      RoutingTable routing,
+      Collection<ShardLoad> loads,
+      Map<Integer, ShardUsage> usages,
+      long nowMs) {
+    List<ShardDemand> demands = ShardDemand.computeDemands(loads, usages);
     int shardCount = routing.directory().getShardCount();
     // A shard that has not reported gets no new partition.
     double[] shardSizes = new double[shardCount];
     Arrays.fill(shardSizes, Double.POSITIVE_INFINITY);
     double totalSize = 0;
-    for (ShardLoad load : loads) {
-      shardSizes[load.shardId()] = load.viewerCount() + load.joinsPerSecond() * PREDICTION_SECONDS;
-      totalSize += shardSizes[load.shardId()];
+    double meanJoinRate = loads.stream().mapToDouble(ShardLoad::joinsPerSecond).average().orElse(0);
+    for (ShardDemand demand : demands) {
+      ShardLoad load = demand.load();
+      totalSize += load.viewerCount() + load.joinsPerSecond() * PREDICTION_SECONDS;
+      // A busy shard admits fewer joins than it is offered.
+      double joinRate =
+          demand.utilization() > ShardDemand.HIGH_UTILIZATION
+              ? Math.max(meanJoinRate, load.joinsPerSecond())
+              : load.joinsPerSecond();
+      shardSizes[load.shardId()] = demand.size() + joinRate * PREDICTION_SECONDS;
     }
     double meanSize = totalSize / Math.max(1, loads.size());
     double sizeLimit = Math.max(MIN_SPLIT_VIEWER_COUNT, MAX_SHARE_OF_SHARD * meanSize);
@@ -72,7 +87,8 @@ public final class SplitPlanner {
     Set<Integer> hotTitleIds = new HashSet<>();
     for (ShardLoad load : loads) {
       for (ShardLoad.TitleLoad title : load.titles()) {
-        double size = title.viewerCount() + title.joinsPerSecond() * PREDICTION_SECONDS;
+        double joinRate = balancer.isMoving(title.titleId(), nowMs) ? 0 : title.joinsPerSecond();
+        double size = title.getDemandCount() + joinRate * PREDICTION_SECONDS;
         titleSizes.merge(title.titleId(), size, Double::sum);
         if (size > sizeLimit && loads.size() > 1) {
           hotTitleIds.add(title.titleId());
@@ -119,8 +135,13 @@ public final class SplitPlanner {
         splits.remove(titleId);
       }
     }
-    balancer.planMoves(routing, loads, splits, nowMs);
+    balancer.planMoves(routing, demands, splits, nowMs);
     return splits;
+  }
+
+  /** Returns whether a title with that load may be split, for which its sample keys are needed. */
+  public static boolean isSplittable(int viewerCount, double joinsPerSecond) {
+    return viewerCount + joinsPerSecond * PREDICTION_SECONDS > MIN_SPLIT_VIEWER_COUNT;
   }
 
   /** Returns a split with about equally many groups in each of {@code shardIds}, for a premiere. */
@@ -143,12 +164,12 @@ public final class SplitPlanner {
             .toList();
     // Joins do not count: the viewers that a new boundary moves also join.
     ShardLoad.TitleLoad largest =
-        Collections.max(titles, Comparator.comparingInt(ShardLoad.TitleLoad::viewerCount));
+        Collections.max(titles, Comparator.comparingInt(ShardLoad.TitleLoad::getDemandCount));
     double keysPerViewer =
-        (double) largest.sampleKeys().size() / Math.max(1, largest.viewerCount());
+        (double) largest.sampleKeys().size() / Math.max(1, largest.getDemandCount());
     return titles.stream()
         .flatMap(title ->
-            title.sampleKeys().stream().limit(Math.round(keysPerViewer * title.viewerCount())))
+            title.sampleKeys().stream().limit(Math.round(keysPerViewer * title.getDemandCount())))
         .mapToLong(key -> key)
         .sorted()
         .distinct()

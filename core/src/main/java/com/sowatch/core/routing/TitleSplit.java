@@ -35,6 +35,18 @@ public record TitleSplit(List<Partition> partitions) {
     return new TitleSplit(List.of(new Partition(0, shardId)));
   }
 
+  boolean containsShard(int shardId) {
+    return partitions.stream().anyMatch(partition -> partition.shardId() == shardId);
+  }
+
+  TitleSplit replaceShard(int oldShardId, int newShardId) {
+    return new TitleSplit(
+        partitions.stream()
+            .map(each ->
+                each.shardId() == oldShardId ? new Partition(each.firstKey(), newShardId) : each)
+            .toList());
+  }
+
   public int findShard(long localityKey) {
     int index = partitions.size() - 1;
     while (partitions.get(index).firstKey() > localityKey) {

@@ -1,5 +1,6 @@
 package com.sowatch.core.runtime;
 
+import com.sowatch.core.routing.ShardUsage;
 import java.util.Map;
 
 /**
@@ -12,4 +13,10 @@ import java.util.Map;
 public record ThreadLoad(double utilization, Map<Integer, Double> exchangesPerSecondByShardId) {
   /** The load of a thread that leads no shard. */
   public static final ThreadLoad IDLE = new ThreadLoad(0, Map.of());
+
+  /** Returns the shard's rate if its clients were not paced, and this thread's utilization. */
+  public ShardUsage getUsage(int shardId) {
+    double rate = exchangesPerSecondByShardId.getOrDefault(shardId, 0.0);
+    return new ShardUsage(rate * Math.max(1, utilization), utilization);
+  }
 }

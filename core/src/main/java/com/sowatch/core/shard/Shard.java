@@ -244,6 +244,18 @@ public final class Shard {
         : Reply.refuse(exchange, new Refusal(RefusalReason.WRONG_SHARD, 0), route);
   }
 
+  /** Call with each refusal, so that {@link #takeLoad} includes the viewers that wait to join. */
+  public void recordRefusal(Sender sender, Exchange exchange, Refusal refusal, long nowMs) {
+    Demand demand = exchange.demand();
+    if (demand != null
+        && exchange.purpose() == Purpose.JOIN
+        && refusal.reason() == RefusalReason.OVERLOADED) {
+      indexes
+          .swarms()
+          .recordRefusedJoin(demand.titleId(), computeKey(sender), refusal.retryAfterMs(), nowMs);
+    }
+  }
+
   /**
    * Returns whether {@code exchange} would add a viewer that has no demand here yet, such as one
    * that probes its home from a fallback shard, and returns with the first acknowledgement.
@@ -420,18 +432,16 @@ public final class Shard {
         || (exchange.purpose() != Purpose.JOIN && exchange.purpose() != Purpose.REFRESH)) {
       return null;
     }
-    long localityKey = 0;
-    if (routing.splits().containsKey(demand.titleId())) {
-      Topology topology = indexes.locator().getTopology();
-      Endpoint address = sender.getAddress();
-      localityKey =
-          LocalityKey.computeKey(
-              topology,
-              topology.findGroup(address.addressHigh(), address.addressLow()),
-              sender.getPeerId());
-    }
+    long localityKey = routing.splits().containsKey(demand.titleId()) ? computeKey(sender) : 0;
     int targetShardId = routing.findShard(demand.titleId(), localityKey);
     return targetShardId == shardId ? null : routing.directory().getRoute(targetShardId);
+  }
+
+  private long computeKey(Sender sender) {
+    Topology topology = indexes.locator().getTopology();
+    Endpoint address = sender.getAddress();
+    int group = topology.findGroup(address.addressHigh(), address.addressLow());
+    return LocalityKey.computeKey(topology, group, sender.getPeerId());
   }
 
   /** Returns the route that an acknowledgement carries, or null. */

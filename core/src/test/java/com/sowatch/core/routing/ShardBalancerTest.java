@@ -7,6 +7,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -31,6 +32,12 @@ class ShardBalancerTest {
   private final List<Long> keys = random.longs(512).map(bits -> bits >>> 1).boxed().toList();
   private RoutingTable routing = createRouting(12);
   private IntToDoubleFunction popularities = titleId -> 1.0 / (titleId + 1);
+  private final Map<Integer, Double> slowdowns = new HashMap<>();
+
+  /** By shard id, the exchanges of no admitted viewer, in viewers. */
+  private final Map<Integer, Double> extraSizes = new HashMap<>();
+
+  private double meanUtilization = 0.4;
   private long nowMs;
 
   @ParameterizedTest
@@ -73,6 +80,43 @@ class ShardBalancerTest {
     assertThat(routing.splits().keySet()).doesNotContainAnyElementsOf(movedIds);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3", "10", "23"})
+  void shardWithMeanViewersButMoreExchangesLosesTitlesWithinHalfAMinute(int shardId) {
+    routing = createRouting(24);
+    runRounds(300_000, _ -> 1);
+    extraSizes.put(shardId, 0.3 * VIEWERS_PER_SHARD);
+
+    runRounds(30_000, _ -> 1);
+
+    assertThat(computeLargestUtilization()).isLessThan(1.15 * meanUtilization);
+  }
+
+  @Test
+  void shardOnANearlyFullThreadLosesTitlesAndDoesNotRegainThem() {
+    runRounds(300_000, _ -> 1);
+    slowdowns.put(5, 2.2);
+
+    runRounds(30_000, _ -> 1);
+    assertThat(computeLargestUtilization()).isLessThan(0.8);
+    runRounds(300_000, _ -> 1);
+    Map<Integer, TitleSplit> splits = routing.splits();
+    runRounds(300_000, _ -> 1);
+
+    assertThat(routing.splits()).isEqualTo(splits);
+    assertThat(computeLargestUtilization()).isLessThan(0.7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.1", "1.5"})
+  void nothingMovesIfAllThreadsAreNearlyIdleOrOverloaded(double utilization) {
+    meanUtilization = utilization;
+
+    runRounds(300_000, _ -> 1);
+
+    assertThat(listMovedTitleIds()).isEmpty();
+  }
+
   private List<Integer> listMovedTitleIds() {
     return routing.splits().entrySet().stream()
         .filter(split -> split.getValue().partitions().size() == 1)
@@ -85,8 +129,27 @@ class ShardBalancerTest {
       List<ShardLoad> loads =
           createLoads(
               shardId -> estimateFactors.applyAsDouble(shardId) * random.nextDouble(0.98, 1.02));
-      routing = new RoutingTable(routing.directory(), planner.planSplits(routing, loads, nowMs));
+      Map<Integer, ShardUsage> usages = new HashMap<>();
+      for (ShardLoad load : createLoads(_ -> random.nextDouble(0.98, 1.02))) {
+        usages.put(load.shardId(), computeUsage(load));
+      }
+      routing =
+          new RoutingTable(routing.directory(), planner.planSplits(routing, loads, usages, nowMs));
     }
+  }
+
+  private ShardUsage computeUsage(ShardLoad load) {
+    double size = load.viewerCount() + extraSizes.getOrDefault(load.shardId(), 0.0);
+    return new ShardUsage(
+        size / 6,
+        meanUtilization * slowdowns.getOrDefault(load.shardId(), 1.0) * size / VIEWERS_PER_SHARD);
+  }
+
+  private double computeLargestUtilization() {
+    return createLoads(_ -> 1).stream()
+        .mapToDouble(load -> computeUsage(load).utilization())
+        .max()
+        .orElseThrow();
   }
 
   private double computeLargestRatio() {
@@ -120,7 +183,7 @@ class ShardBalancerTest {
                 (int) (factors[shardId] * tailSize)
                     + titles.get(shardId).stream().mapToInt(ShardLoad.TitleLoad::viewerCount).sum(),
                 0,
-                titles.get(shardId).stream().limit(8).toList()))
+                titles.get(shardId).stream().limit(16).toList()))
         .toList();
   }
 

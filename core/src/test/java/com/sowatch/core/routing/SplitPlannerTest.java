@@ -2,6 +2,7 @@ package com.sowatch.core.routing;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Endpoint;
@@ -97,9 +98,46 @@ class SplitPlannerTest {
     }
   }
 
+  @Test
+  void crowdThatItsHomeShardRefusesIsSplit() {
+    var title = new ShardLoad.TitleLoad(TITLE, 0, 0, keys, 40_000);
+
+    assertThat(planSplits(title, _ -> 100_000, Map.of()).partitions()).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void fullShardGetsNoPartitionAlthoughItHasAdmittedTheFewestViewers() {
+    int fullId = DIRECTORY.findShard(TITLE, 1);
+    var title = new ShardLoad.TitleLoad(TITLE, 60_000, 0, keys);
+    Map<Integer, ShardUsage> usages =
+        IntStream.range(0, SHARD_COUNT)
+            .boxed()
+            .collect(
+                toMap(
+                    id -> id,
+                    id ->
+                        new ShardUsage(id == fullId ? 12_000 : 16_000, id == fullId ? 0.9 : 0.4)));
+
+    TitleSplit split = planSplits(title, id -> id == fullId ? 60_000 : 100_000, usages);
+
+    assertThat(split.containsShard(fullId)).isFalse();
+  }
+
+  private TitleSplit planSplits(
+      ShardLoad.TitleLoad title, IntUnaryOperator viewerCounts, Map<Integer, ShardUsage> usages) {
+    int homeId = DIRECTORY.findShard(TITLE, 0);
+    List<ShardLoad> loads =
+        IntStream.range(0, SHARD_COUNT)
+            .mapToObj(id ->
+                new ShardLoad(
+                    id, viewerCounts.applyAsInt(id), 0, id == homeId ? List.of(title) : List.of()))
+            .toList();
+    return planner.planSplits(new RoutingTable(DIRECTORY, Map.of()), loads, usages, 0).get(TITLE);
+  }
+
   private TitleSplit replanSplit(TitleSplit split, List<ShardLoad> loads, long nowMs) {
     return planner
-        .planSplits(new RoutingTable(DIRECTORY, Map.of(TITLE, split)), loads, nowMs)
+        .planSplits(new RoutingTable(DIRECTORY, Map.of(TITLE, split)), loads, Map.of(), nowMs)
         .get(TITLE);
   }
 
@@ -124,6 +162,6 @@ class SplitPlannerTest {
                     ? new ShardLoad(id, 100_000 + viewerCount, joinsPerSecond, List.of(title))
                     : new ShardLoad(id, 100_000, 0, List.of()))
             .toList();
-    return planner.planSplits(new RoutingTable(DIRECTORY, splits), loads, nowMs);
+    return planner.planSplits(new RoutingTable(DIRECTORY, splits), loads, Map.of(), nowMs);
   }
 }

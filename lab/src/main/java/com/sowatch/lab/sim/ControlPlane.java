@@ -2,6 +2,7 @@ package com.sowatch.lab.sim;
 
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.routing.ShardLoad;
+import com.sowatch.core.routing.ShardUsage;
 import com.sowatch.core.routing.SplitPlanner;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.lab.network.TimerWheel;
@@ -11,6 +12,7 @@ import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.TrackerDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -59,10 +61,12 @@ final class ControlPlane {
   /** Call once a second. */
   void runRound(long nowMs) {
     List<ShardLoad> loads = new ArrayList<>();
+    Map<Integer, ShardUsage> usages = new HashMap<>();
     for (ReplicaGroup shard : shards) {
       Leadership leader = shard.findCommittingLeader(nowMs);
       if (leader != null) {
         loads.add(leader.takeLoad());
+        usages.put(loads.getLast().shardId(), leader.getUsage());
       }
     }
     if (!hasQuorum(nowMs)) {
@@ -70,7 +74,7 @@ final class ControlPlane {
     }
     placement.runRound(nowMs);
     Map<Integer, TitleSplit> splits =
-        settings.splitHotTitles() ? planner.planSplits(routing, loads, nowMs) : Map.of();
+        settings.splitHotTitles() ? planner.planSplits(routing, loads, usages, nowMs) : Map.of();
     long version = routing.directory().routingVersion() + (splits.equals(routing.splits()) ? 0 : 1);
     var endpoints = shards.stream().map(shard -> shard.listEndpoints(nowMs)).toList();
     var next = new RoutingTable(new TrackerDirectory(version, endpoints), splits);

@@ -1,6 +1,8 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.routing.ShardLoad;
+import com.sowatch.core.routing.ShardUsage;
 import com.sowatch.core.routing.SplitPlanner;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.replication.Replica;
@@ -197,9 +199,14 @@ final class Controller implements AutoCloseable {
     Layout old = view.layout();
     List<ShardLoad> loads =
         view.findLedShards().values().stream().map(NodeReport.LedShard::load).toList();
+    Map<Integer, ShardUsage> usages = new HashMap<>();
+    for (ShardLoad load : loads) {
+      int shardId = load.shardId();
+      usages.put(shardId, view.getLoad(leaderHints.get(shardId)).getUsage(shardId));
+    }
+    RoutingTable routing = old.createRouting(0, _ -> Replica.NO_LEADER);
     Map<Integer, TitleSplit> splits =
-        new HashMap<>(
-            splitPlanner.planSplits(old.createRouting(0, _ -> Replica.NO_LEADER), loads, nowMs));
+        new HashMap<>(splitPlanner.planSplits(routing, loads, usages, nowMs));
     Map<Integer, Long> pinsMs = new HashMap<>(old.splitPinsMs());
     pinsMs.values().removeIf(untilMs -> untilMs < System.currentTimeMillis());
     pinsMs.keySet().forEach(titleId -> splits.putIfAbsent(titleId, old.splits().get(titleId)));

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.core.routing.ShardUsage;
 import com.sowatch.core.runtime.ThreadLoad;
 import java.util.Comparator;
 import java.util.List;
@@ -57,7 +58,11 @@ public record NodeLoad(
 
   /** Returns the shard's rate if its clients were not paced. */
   double getDemand(int shardId) {
-    return getRate(shardId) * Math.max(1, getThread(shardId).utilization());
+    return getUsage(shardId).exchangesPerSecond();
+  }
+
+  ShardUsage getUsage(int shardId) {
+    return getThread(shardId).getUsage(shardId);
   }
 
   /** Unlike {@link #isOverloaded}, this needs no history since the node's shards last changed. */
