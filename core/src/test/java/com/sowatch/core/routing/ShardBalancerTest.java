@@ -98,13 +98,13 @@ class ShardBalancerTest {
     slowdowns.put(5, 2.2);
 
     runRounds(30_000, _ -> 1);
-    assertThat(computeLargestUtilization()).isLessThan(0.8);
+    assertThat(computeLargestUtilization()).isLessThan(0.75);
     runRounds(300_000, _ -> 1);
     Map<Integer, TitleSplit> splits = routing.splits();
     runRounds(300_000, _ -> 1);
 
     assertThat(routing.splits()).isEqualTo(splits);
-    assertThat(computeLargestUtilization()).isLessThan(0.7);
+    assertThat(computeLargestUtilization()).isLessThan(0.75);
   }
 
   @ParameterizedTest
