@@ -225,6 +225,13 @@ public final class ShardLeader {
         : Standing.ORDINARY;
   }
 
+  /** See {@link Shard#recordRefusal}. */
+  void recordRefusal(Sender sender, Exchange exchange, Reply reply, long nowMs) {
+    if (reply.refusal() != null) {
+      shard.recordRefusal(sender, exchange, reply.refusal(), nowMs);
+    }
+  }
+
   /** See {@link Shard#redirectJoin}. */
   @Nullable Reply redirectJoin(Sender sender, Exchange exchange) {
     return shard.redirectJoin(sender, exchange);
