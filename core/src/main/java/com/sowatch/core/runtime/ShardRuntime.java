@@ -294,8 +294,10 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     transport.flush();
     boolean isDrained = received.isEmpty();
     if (isDrained) {
-      // Before a pause, this is the last chance to fill the batch.
-      requestCycle(interval.getReadPauseMs());
+      if (!interval.isEarlyRead(scheduler.toSharedTime(scheduler.readMs()))) {
+        // Before a pause, this is the last chance to fill the batch.
+        requestCycle(interval.getReadPauseMs());
+      }
     } else if (meter.getBacklogMs() >= interval.getIntervalMs()) {
       // A shorter backlog is one batch, which a cycle here would split into two.
       requestCycle(0);
@@ -325,11 +327,8 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   /** All threads of all nodes resume together, so replication handles their batches together. */
   private void pauseReading(long nowMs) {
     // A follower fills no batch, and after a move its hint is on the path of each list.
-    int pauseMs =
-        leaders.length == 0
-            ? Math.min(interval.getReadPauseMs(), getReleaseIntervalMs())
-            : interval.getReadPauseMs();
-    long resumeMs = nowMs + pauseMs - Math.floorMod(scheduler.toSharedTime(nowMs), pauseMs);
+    int maxPauseMs = leaders.length == 0 ? getReleaseIntervalMs() : Integer.MAX_VALUE;
+    long resumeMs = nowMs + interval.computeReadDelayMs(scheduler.toSharedTime(nowMs), maxPauseMs);
     isReadPaused = true;
     transport.setReading(false);
     scheduler.scheduleTask(
