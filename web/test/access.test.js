@@ -20,7 +20,7 @@ const PROBE_SECONDS = 50;
 before(async () => {
   const settings = { seconds: 20, kilobitsPerSecond: 200 };
   await testbed.start(() => [
-    ...["film", "undone", "server-only", "deleted"].map((title, seed) =>
+    ...["film", "undone", "server-only", "deleted", "barrier"].map((title, seed) =>
       encodeTitle(locateTitle(title), { ...settings, seed }),
     ),
     encodeTitle(testbed.locateOrigin("stale"), { ...settings, seed: 10 }),
@@ -31,6 +31,9 @@ before(async () => {
   ]);
   await testbed.cluster.runCommand("policy", "withdraw-title", "undone");
   await testbed.cluster.runCommand("policy", "withdraw-title", "undone", "--undo");
+  await testbed.cluster.runCommand("title", "delete", "deleted");
+  // Neither of those two waits for the followers, which confirm a withdrawal with all earlier writes.
+  await testbed.cluster.runCommand("policy", "withdraw-title", "barrier", "--wait", "120");
 });
 
 after(testbed.stop);
@@ -137,7 +140,6 @@ describe("the grant", { concurrency: TEST_CONCURRENCY }, () => {
   });
 
   it("is refused for a deleted title, also when the service then fails", async (test) => {
-    await testbed.cluster.runCommand("title", "delete", "deleted");
     const account = new AccountProxy(testbed);
     const options = { title: "deleted", url: formatOriginUrl("deleted"), accountUrl: account.url };
     const tab = await openTab(test);
