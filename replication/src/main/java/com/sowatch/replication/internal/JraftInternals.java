@@ -185,11 +185,6 @@ public final class JraftInternals {
     return group == null ? List.of() : group.listReplicators();
   }
 
-  /** Returns when a leader sent the last request that {@code peer} accepted, or 0 if unknown. */
-  public static long getLastAcknowledgedSendTimeMs(NodeImpl node, PeerId peer) {
-    return ((ReplicatorGroup) REPLICATOR_GROUP.getVolatile(node)).getLastRpcSendTimestamp(peer);
-  }
-
   public static boolean isLockedByCurrentThread(ThreadId replicator) {
     return ((ReentrantLock) REPLICATOR_LOCK.get(replicator)).isHeldByCurrentThread();
   }

@@ -17,6 +17,7 @@ final class FollowerTraffic {
   private long acceptedTerm;
   private long acceptedSendNanos;
   private long nextCommitNanos;
+  private volatile long acknowledgedSendNanos;
   private @Nullable Suspension suspension;
 
   private record Suspension(Runnable resumeAction, Future<?> timeout) {}
@@ -27,15 +28,36 @@ final class FollowerTraffic {
    */
   FollowerTraffic(Duration electionTimeout, ScheduledExecutorService timer, LongSupplier clock) {
     // With the heartbeat interval, this stays below the silence after which a follower probes.
-    heartbeatSubstituteNanos = electionTimeout.toNanos() / 10;
+    heartbeatSubstituteNanos =
+        Math.min(
+            electionTimeout.toNanos() / 10,
+            TimeUnit.MILLISECONDS.toNanos(JraftNode.MAX_HEARTBEAT_INTERVAL_MILLIS));
     commitIntervalNanos = electionTimeout.toNanos() / 2;
     this.timer = timer;
     this.clock = clock;
     nextCommitNanos = clock.getAsLong();
+    acknowledgedSendNanos = clock.getAsLong() - Duration.ofDays(1).toNanos();
+  }
+
+  /**
+   * Returns how long ago the last request that the follower accepted was sent, or more than a day
+   * before the first. Takes no lock. JRaft's own time would also count suspended heartbeats.
+   */
+  long getAcknowledgementAgeNanos() {
+    long sendNanos = acknowledgedSendNanos;
+    return clock.getAsLong() - sendNanos;
+  }
+
+  /** Notes that the follower has accepted a request that was sent at {@code sendNanos}. */
+  synchronized void recordAcknowledgement(long sendNanos) {
+    if (sendNanos - acknowledgedSendNanos > 0) {
+      acknowledgedSendNanos = sendNanos;
+    }
   }
 
   /** Notes that the follower has stored entries that were sent at {@code sendNanos}. */
   synchronized void recordAcceptedAppend(long term, long sendNanos) {
+    recordAcknowledgement(sendNanos);
     acceptedTerm = term;
     acceptedSendNanos = sendNanos;
     if (suspension != null && suspension.timeout().cancel(false)) {

@@ -11,12 +11,10 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.util.ThreadId;
-import com.alipay.sofa.jraft.util.Utils;
 import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
 import com.sowatch.replication.internal.JraftInternals;
 import com.sowatch.replication.storage.ReplicaStorage;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +26,7 @@ final class JraftNode {
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 4;
 
   /** Bounds a healthy leader's quorum age, which callers compare with fixed limits. */
-  private static final int MAX_HEARTBEAT_INTERVAL_MILLIS = 500;
+  static final int MAX_HEARTBEAT_INTERVAL_MILLIS = 500;
 
   private static final int MAX_LOCK_WAIT_MILLIS = 5;
 
@@ -146,21 +144,6 @@ final class JraftNode {
     return Math.max(
         HEARTBEATS_PER_ELECTION_TIMEOUT,
         Math.ceilDiv(timeoutMillis, MAX_HEARTBEAT_INTERVAL_MILLIS));
-  }
-
-  /** See {@link com.sowatch.replication.Replica#getQuorumAgeMs}. */
-  long getQuorumAgeMs() {
-    long nowMs = Utils.monotonicMs();
-    List<Long> timesMs =
-        readVoterIds().stream()
-            .map(Peers::toPeer)
-            .map(peer ->
-                peer.equals(node.getServerId())
-                    ? nowMs
-                    : JraftInternals.getLastAcknowledgedSendTimeMs(node, peer))
-            .sorted()
-            .toList();
-    return timesMs.isEmpty() ? nowMs : Math.max(0, nowMs - timesMs.get((timesMs.size() - 1) / 2));
   }
 
   /** Becomes a follower in {@code term}, unless the current term is higher. */

@@ -56,6 +56,7 @@ public final class RaftReplica implements Replica {
   private final ElectionBackoff backoff;
   private final Quarantine quarantine;
   private final Snapshots snapshots;
+  private final ReplicaRpcClient rpcClient;
   private final ApplyAdapter applier;
   private final ForkDetector forks;
   private final Recovery recovery;
@@ -100,6 +101,7 @@ public final class RaftReplica implements Replica {
         new ElectionBackoff(timeout, host.logWriter()::getBatchDuration, node::setVoteTimeout);
     quarantine = new Quarantine(node, host.workers());
     snapshots = new Snapshots(host, node, storage.getSnapshots(), quarantine);
+    rpcClient = new ReplicaRpcClient(host, gate, preVotes, backoff, snapshots, members);
     forks = new ForkDetector(node, storage, members);
     applier =
         new ApplyAdapter(host, node, stateMachine, snapshots, quarantine, this::checkFollowers);
@@ -122,7 +124,6 @@ public final class RaftReplica implements Replica {
    */
   public void start(boolean mayCreateGroup) {
     boolean isFounder = mayCreateGroup && initialMemberIds.contains(host.settings().nodeId());
-    var rpcClient = new ReplicaRpcClient(host, gate, preVotes, backoff, snapshots, members);
     if (!node.start(
         isFounder ? initialMemberIds : Set.of(),
         applier,
@@ -182,7 +183,7 @@ public final class RaftReplica implements Replica {
 
   @Override
   public long getQuorumAgeMs() {
-    return node.getQuorumAgeMs();
+    return rpcClient.getQuorumAgeMs(node.readVoterIds());
   }
 
   @Override

@@ -21,9 +21,11 @@ import com.sowatch.replication.transport.Transport;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one replica's JRaft requests through the host's transport. */
@@ -129,6 +131,18 @@ final class ReplicaRpcClient implements RpcClient {
   @Override
   public void shutdown() {}
 
+  /** See {@link com.sowatch.replication.Replica#getQuorumAgeMs}. */
+  long getQuorumAgeMs(Set<Integer> voterIds) {
+    long[] agesNanos =
+        voterIds.stream()
+            .mapToLong(id ->
+                id == host.settings().nodeId() ? 0 : getTraffic(id).getAcknowledgementAgeNanos())
+            .sorted()
+            .toArray();
+    return TimeUnit.NANOSECONDS.toMillis(
+        agesNanos.length == 0 ? Long.MAX_VALUE / 2 : agesNanos[agesNanos.length / 2]);
+  }
+
   private FollowerTraffic getTraffic(int nodeId) {
     return traffic.computeIfAbsent(
         nodeId,
@@ -146,7 +160,7 @@ final class ReplicaRpcClient implements RpcClient {
     InvokeCallback jraftCallback = call.callback();
     InvokeCallback callback =
         (response, failure) -> {
-          if (response instanceof AppendEntriesResponse result && result.getSuccess()) {
+          if (isAccepted(response)) {
             follower.recordAcceptedAppend(term, sendNanos);
           }
           jraftCallback.complete(response, failure);
@@ -194,7 +208,23 @@ final class ReplicaRpcClient implements RpcClient {
                   ReplicatorWatchdog.resumeIfStalled(
                       Objects.requireNonNull(replicators), call.nodeId());
                 });
-    sendCall(call, RaftMethod.APPEND_ENTRIES, Lane.CONTROL, responseExecutor);
+    long sendNanos = System.nanoTime();
+    InvokeCallback callback =
+        (response, failure) -> {
+          if (isAccepted(response)) {
+            getTraffic(call.nodeId()).recordAcknowledgement(sendNanos);
+          }
+          call.callback().complete(response, failure);
+        };
+    sendCall(
+        new Call(call.nodeId(), request, callback, call.timeout()),
+        RaftMethod.APPEND_ENTRIES,
+        Lane.CONTROL,
+        responseExecutor);
+  }
+
+  private static boolean isAccepted(@Nullable Object response) {
+    return response instanceof AppendEntriesResponse result && result.getSuccess();
   }
 
   private void sendVote(Call call, RequestVoteRequest request) {

@@ -64,6 +64,29 @@ class FollowerTrafficTest {
     assertThat(trySuspendHeartbeats(TERM)).isFalse();
   }
 
+  @Test
+  void suspendedHeartbeatIsNoAcknowledgement() {
+    assertThat(traffic.getAcknowledgementAgeNanos()).isGreaterThan(TimeUnit.HOURS.toNanos(1));
+    traffic.recordAcceptedAppend(TERM, nowNanos);
+    advanceTime(40);
+
+    trySuspendHeartbeats(TERM);
+    advanceTime(60);
+    traffic.recordAcknowledgement(-1);
+
+    assertThat(traffic.getAcknowledgementAgeNanos()).isEqualTo(nowNanos);
+  }
+
+  @Test
+  void longElectionTimeoutSuspendsHeartbeatsForHalfASecond() {
+    var slow = new FollowerTraffic(Duration.ofSeconds(60), channel.eventLoop(), () -> nowNanos);
+    slow.recordAcceptedAppend(TERM, nowNanos);
+
+    advanceTime(500);
+
+    assertThat(slow.trySuspendHeartbeats(TERM, () -> {})).isFalse();
+  }
+
   private boolean trySuspendHeartbeats(long term) {
     return traffic.trySuspendHeartbeats(term, () -> resumptionCount++);
   }
