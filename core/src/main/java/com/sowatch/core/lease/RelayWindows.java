@@ -33,7 +33,7 @@ public final class RelayWindows {
     if (source != relay && slots.haveSameEndpoint(source, relay)) {
       return 0;
     }
-    long fullCells = slots.getRelayedTime(relay).findCellsAbove(relays.getSlotCount(relay) - 1);
+    long fullCells = slots.findRelayedCellsAbove(relay, relays.getSlotCount(relay) - 1);
     return Long.rotateRight(slots.findFreeCells(relay) & ~fullCells, computeShift(source, relay));
   }
 

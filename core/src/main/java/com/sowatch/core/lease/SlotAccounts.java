@@ -30,6 +30,11 @@ public final class SlotAccounts {
   /** The part of {@link #LEASED} that is not being renewed. */
   private static final ListColumn RETIRED = SEGMENT.addList(CellCounts.LENGTH_BITS);
 
+  /** The part of {@link #LEASED} in which a peer forwards, and so uses its downlink too. */
+  private static final ListColumn RELAYED = SEGMENT.addList(CellCounts.LENGTH_BITS);
+
+  private static final ListColumn RETIRED_RELAYED = SEGMENT.addList(CellCounts.LENGTH_BITS);
+
   // Derived from the columns above, so that ranking reads no list.
   private static final LongColumn FREE_CELLS = SEGMENT.addLong();
   private static final IntColumn LEASED_CELL_COUNT = SEGMENT.addInt(32);
@@ -37,23 +42,13 @@ public final class SlotAccounts {
 
   private static final IntColumn MIN_WINDOW_CELL_COUNT = SEGMENT.addInt(6, 1);
   private static final FlagColumn IS_SHARED = SEGMENT.addFlag();
-  private static final FlagColumn IS_RELAYING = SEGMENT.addFlag();
-  private static final FlagColumn HAS_RETIRED_RELAY_LEASE = SEGMENT.addFlag();
 
   private final Rows rows;
   private final SparseColumn<SharedEndpoint> sharedEndpoints;
 
-  /** The part of the leased time in which a peer forwards, and so uses its downlink too. */
-  private final SparseColumn<SlotTime> relayedTimes;
-
-  /** The part of that which is not being renewed. */
-  private final SparseColumn<SlotTime> retiredRelayedTimes;
-
   public SlotAccounts(Rows rows) {
     this.rows = rows;
     sharedEndpoints = new SparseColumn<>(rows, IS_SHARED);
-    relayedTimes = new SparseColumn<>(rows, IS_RELAYING);
-    retiredRelayedTimes = new SparseColumn<>(rows, HAS_RETIRED_RELAY_LEASE);
   }
 
   public void recordOffer(int source, Offer offer) {
@@ -186,25 +181,27 @@ public final class SlotAccounts {
 
   /** The same for the part that is relayed. */
   void chargeRelayedCells(int relay, long cells, boolean isAdded) {
-    changeTime(relayedTimes, relay, cells, isAdded);
+    changeCounts(relay, RELAYED, cells, isAdded);
   }
 
   void retireRelayedCells(int relay, long cells, boolean isAdded) {
-    changeTime(retiredRelayedTimes, relay, cells, isAdded);
+    changeCounts(relay, RETIRED_RELAYED, cells, isAdded);
   }
 
   /** Like {@link #isRenewable}, for a relay that forwards {@code slotCount} transfers at once. */
   boolean isRelayRenewable(int relay, long cells, boolean isRetired, int slotCount) {
-    return isWithinLimit(
-        cells,
-        isRetired,
-        getRelayedTime(relay),
-        getTime(retiredRelayedTimes, relay),
-        SlotTime.of(slotCount));
+    return (findRelayedCellsAbove(relay, slotCount) & cells) == 0
+        || isWithinLimit(
+            cells,
+            isRetired,
+            CellCounts.toSlotTime(rows, relay, RELAYED),
+            CellCounts.toSlotTime(rows, relay, RETIRED_RELAYED),
+            SlotTime.of(slotCount));
   }
 
-  SlotTime getRelayedTime(int relay) {
-    return getTime(relayedTimes, relay);
+  /** Returns the cells in which {@code relay} forwards more than {@code count} transfers. */
+  long findRelayedCellsAbove(int relay, int count) {
+    return CellCounts.findCellsAbove(rows, relay, RELAYED, count);
   }
 
   /** The same for the retired time. */
@@ -231,17 +228,6 @@ public final class SlotAccounts {
   void leaveEndpoint(int source) {
     getShared(source).removeSource(source, getLeasedTime(source), getRetiredTime(source));
     sharedEndpoints.set(source, null);
-  }
-
-  private static SlotTime getTime(SparseColumn<SlotTime> times, int relay) {
-    return Objects.requireNonNullElse(times.get(relay), SlotTime.NONE);
-  }
-
-  private static void changeTime(
-      SparseColumn<SlotTime> times, int relay, long cells, boolean isAdded) {
-    SlotTime time =
-        isAdded ? getTime(times, relay).plusCells(cells) : getTime(times, relay).minusCells(cells);
-    times.set(relay, time.getMaxCount() == 0 ? null : time);
   }
 
   private static boolean isWithinLimit(

@@ -33,6 +33,9 @@ public final class Windows {
 
   /** Returns the cells at which {@code cells} has {@code length} in a row. */
   public static long findRuns(long cells, int length) {
+    if (cells == 0 || cells == -1L) {
+      return cells;
+    }
     long firstCells = cells;
     for (int covered = 1; covered < length; ) {
       int step = Math.min(covered, length - covered);

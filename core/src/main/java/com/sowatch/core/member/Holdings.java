@@ -35,6 +35,9 @@ public final class Holdings {
   /** The epoch's number is in the high bits of the flags. */
   private static final int EPOCH_SHIFT = Byte.SIZE - RetentionEpoch.NUMBER_BITS;
 
+  /** Up to this length, a scan beats a binary search, whose branches are mispredicted. */
+  private static final int MAX_SCANNED_RANGE_COUNT = 8;
+
   private static final RowLayout.Segment SEGMENT = MemberLayout.HOLDINGS;
   private static final ListColumn RANGES = SEGMENT.addList(MemberLayout.RANGE_COUNT_BITS);
   private static final FlagColumn HAS_RECORD = SEGMENT.addFlag();
@@ -276,7 +279,15 @@ public final class Holdings {
   private int countRangesBelow(int peer, long limit) {
     int offset = rows.getOffset(peer, RANGES);
     long[] ranges = rows.getArray(peer, RANGES);
-    return -Arrays.binarySearch(ranges, offset, offset + getRangeCount(peer), limit) - 1 - offset;
+    int rangeCount = getRangeCount(peer);
+    if (rangeCount > MAX_SCANNED_RANGE_COUNT) {
+      return -Arrays.binarySearch(ranges, offset, offset + rangeCount, limit) - 1 - offset;
+    }
+    int count = 0;
+    for (int i = 0; i < rangeCount; i++) {
+      count += ranges[offset + i] < limit ? 1 : 0;
+    }
+    return count;
   }
 
   private Holding unpackHolding(int peer, int titleId) {

@@ -1,5 +1,6 @@
 package com.sowatch.core.reachability;
 
+import java.util.Collections;
 import com.sowatch.core.flat.FlagColumn;
 import com.sowatch.core.flat.IntColumn;
 import com.sowatch.core.flat.RowLayout;
@@ -45,6 +46,13 @@ public final class FailedPairs {
   private static final RowLayout.Segment SEGMENT = MemberLayout.FAILED_PAIRS;
   private static final FlagColumn HAS_PAIRS = SEGMENT.addFlag();
   private static final IntColumn VIEWER_FAILURE_COUNT = SEGMENT.addInt(2);
+
+  /** The source's failures since it last delivered, up to {@link #MIN_BLAMED_COUNT}. */
+  private static final IntColumn SOURCE_FAILURE_COUNT = SEGMENT.addInt(2);
+
+  /** Has the {@link #getFilterBits} of every pair, so that most lookups read only the row. */
+  private static final IntColumn ADDRESS_FILTER = SEGMENT.addInt(32);
+
   private static final TimeColumn OPEN_SOURCES_ONLY_UNTIL_MS = SEGMENT.addTime();
 
   /** {@code reporterId} is null if it is unknown, as for an inherited pair. */
@@ -62,7 +70,6 @@ public final class FailedPairs {
     final long originKey;
 
     final List<Pair> entries = new ArrayList<>(1);
-    int consecutiveCount;
 
     Pairs(long originKey) {
       this.originKey = originKey;
@@ -94,18 +101,17 @@ public final class FailedPairs {
   /** Records that the peer {@code source} has delivered bytes to {@code viewer}. */
   public void recordSuccess(int viewer, int source) {
     rows.set(viewer, VIEWER_FAILURE_COUNT, 0);
-    Pairs pairs = pairsBySource.get(source);
-    if (pairs != null) {
-      pairs.consecutiveCount = 0;
-    }
+    rows.set(source, SOURCE_FAILURE_COUNT, 0);
   }
 
-  /** Returns the source's unexpired pairs, oldest first. */
+  /** Returns the source's unexpired pairs, oldest first, until the next call of any method. */
   public List<Pair> listPairs(int source, long nowMs) {
     Pairs pairs = pairsBySource.get(source);
-    return pairs == null
-        ? List.of()
-        : pairs.entries.stream().filter(pair -> nowMs < pair.expiryMs).toList();
+    if (pairs == null) {
+      return List.of();
+    }
+    pairs.entries.removeIf(pair -> pair.expiryMs <= nowMs);
+    return Collections.unmodifiableList(pairs.entries);
   }
 
   /** Returns the source's {@link Paths#computeOriginKey} at its failures; 0 without any. */
@@ -120,6 +126,7 @@ public final class FailedPairs {
         .getOrAdd(source, () -> new Pairs(originKey))
         .entries
         .add(new Pair(addressKey, expiryMs, null));
+    rows.set(source, ADDRESS_FILTER, rows.get(source, ADDRESS_FILTER) | getFilterBits(addressKey));
   }
 
   /** Records that no path opened, and returns whether that counts against {@code source}. */
@@ -127,6 +134,11 @@ public final class FailedPairs {
       int viewer, long viewerId, long addressKey, int source, long originKey, long nowMs) {
     Pairs pairs = pairsBySource.getOrAdd(source, () -> new Pairs(originKey));
     pairs.addPair(new Pair(addressKey, nowMs + DURATION_MS, viewerId), nowMs);
+    int filter = 0;
+    for (Pair pair : pairs.entries) {
+      filter |= getFilterBits(pair.addressKey);
+    }
+    rows.set(source, ADDRESS_FILTER, filter);
     int failureCount = rows.get(viewer, VIEWER_FAILURE_COUNT);
     if (failureCount == MAX_VIEWER_FAILURE_COUNT) {
       // Its class may be wrong, as with a mapping that depends on the address only.
@@ -134,11 +146,14 @@ public final class FailedPairs {
       return false;
     }
     rows.set(viewer, VIEWER_FAILURE_COUNT, failureCount + 1);
-    return ++pairs.consecutiveCount >= MIN_BLAMED_COUNT;
+    int sourceFailureCount = Math.min(rows.get(source, SOURCE_FAILURE_COUNT) + 1, MIN_BLAMED_COUNT);
+    rows.set(source, SOURCE_FAILURE_COUNT, sourceFailureCount);
+    return sourceFailureCount == MIN_BLAMED_COUNT;
   }
 
   boolean hasFailed(long addressKey, int source, long nowMs) {
-    Pairs pairs = pairsBySource.get(source);
+    int bits = getFilterBits(addressKey);
+    Pairs pairs = (rows.get(source, ADDRESS_FILTER) & bits) == bits ? pairsBySource.get(source) : null;
     for (int i = 0; pairs != null && i < pairs.entries.size(); i++) {
       Pair pair = pairs.entries.get(i);
       if ((pair.addressKey == addressKey || pair.addressKey == ANY_ADDRESS_KEY)
@@ -155,5 +170,14 @@ public final class FailedPairs {
 
   void forgetPairs(int source) {
     pairsBySource.set(source, null);
+    rows.set(source, ADDRESS_FILTER, 0);
+    rows.set(source, SOURCE_FAILURE_COUNT, 0);
+  }
+
+  /** Returns two bits of a Bloom filter; an address key is a hash already. */
+  private static int getFilterBits(long addressKey) {
+    return addressKey == ANY_ADDRESS_KEY
+        ? -1
+        : 1 << (addressKey >>> 1 & 31) | 1 << (addressKey >>> 6 & 31);
   }
 }

@@ -23,6 +23,7 @@ public final class Relays {
   private static final IntColumn SLOT_COUNT = MemberLayout.RELAYS.addInt(16);
   private static final FlagColumn CAN_DIAL = MemberLayout.RELAYS.addFlag();
   private static final FlagColumn HAS_FAILURES = MemberLayout.RELAYS.addFlag();
+  private static final FlagColumn WAS_SUSPENDED = MemberLayout.RELAYS.addFlag();
 
   private static final class Failures {
     /** The latest viewers, of different subjects, whose circuits have failed since a delivery. */
@@ -71,18 +72,18 @@ public final class Relays {
 
   /** A suspended relay gets no new circuit. Its standing as a source is not affected. */
   public boolean isSuspended(int relay, long nowMs) {
-    Failures failures = failuresByRelay.get(relay);
-    return failures != null && nowMs < failures.suspendedUntilMs;
+    return getRemainingSuspensionMs(relay, nowMs) > 0;
   }
 
   /** Returns 0 unless the relay is suspended. */
   public int getRemainingSuspensionMs(int relay, long nowMs) {
-    Failures failures = failuresByRelay.get(relay);
+    Failures failures = rows.get(relay, WAS_SUSPENDED) ? failuresByRelay.get(relay) : null;
     return failures == null ? 0 : (int) (Math.max(failures.suspendedUntilMs, nowMs) - nowMs);
   }
 
   public void suspendRelay(int relay, int durationMs, long nowMs) {
     failuresByRelay.getOrAdd(relay, Failures::new).suspendedUntilMs = nowMs + durationMs;
+    rows.set(relay, WAS_SUSPENDED, true);
   }
 
   public void recordFailure(int relay, long viewerId, long nowMs) {
@@ -97,9 +98,10 @@ public final class Relays {
   }
 
   public void recordDelivery(int relay) {
-    Failures failures = failuresByRelay.get(relay);
-    if (failures != null) {
-      failures.viewerIds.clear();
+    if (rows.get(relay, WAS_SUSPENDED)) {
+      failuresByRelay.getOrAdd(relay, Failures::new).viewerIds.clear();
+    } else {
+      failuresByRelay.set(relay, null);
     }
   }
 }

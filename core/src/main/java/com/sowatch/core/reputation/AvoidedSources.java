@@ -1,5 +1,6 @@
 package com.sowatch.core.reputation;
 
+import com.sowatch.protocol.Hashing;
 import static com.sowatch.core.flat.Rows.NEVER;
 import static com.sowatch.core.flat.Rows.NONE;
 
@@ -14,6 +15,11 @@ import org.agrona.collections.LongArrayList;
 
 /** The sources that recently failed one viewer, and that ranking keeps away from that viewer. */
 public final class AvoidedSources {
+  /** A filter has a bit for any server, and for each source one that is a hash of its id. */
+  static final int FILTER_BITS = 1 + 16;
+
+  static final int SERVER_FILTER_BIT = 1 << (FILTER_BITS - 1);
+
   private static final int CAPACITY = 6;
   private static final int MAX_DISPLACED_SERVER_COUNT = 512;
   private static final int DURATION_MS = 120_000;
@@ -81,6 +87,23 @@ public final class AvoidedSources {
     }
   }
 
+  /** Returns the bits of which {@link #computeFilter} has at least one if it avoids the source. */
+  static int getFilterBits(Members members, int source) {
+    return hashSourceId(members.getPeerId(source))
+        | (members.isServer(source) ? SERVER_FILTER_BIT : 0);
+  }
+
+  int computeFilter(long nowMs) {
+    int filter = nowMs < displacedUntilMs ? SERVER_FILTER_BIT : 0;
+    for (Failure failure : failures) {
+      if (nowMs < failure.untilMs()) {
+        filter |= hashSourceId(failure.sourceId());
+        filter |= failure.serverReference() == NONE ? 0 : SERVER_FILTER_BIT;
+      }
+    }
+    return filter;
+  }
+
   /** Such an entry shows no lease, so it must not make the viewer's reports count. */
   boolean containsCarriedPair(int peer) {
     return failures.stream()
@@ -123,6 +146,10 @@ public final class AvoidedSources {
       }
     }
     return false;
+  }
+
+  private static int hashSourceId(long sourceId) {
+    return 1 << Math.floorMod(Hashing.mixBits(sourceId), FILTER_BITS - 1);
   }
 
   private boolean isInSite(long serverReference, int siteIndex, IntUnaryOperator siteIndexes) {

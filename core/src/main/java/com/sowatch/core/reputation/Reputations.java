@@ -1,5 +1,6 @@
 package com.sowatch.core.reputation;
 
+import com.sowatch.core.flat.IntColumn;
 import static com.sowatch.core.flat.Rows.NONE;
 
 import com.sowatch.core.flat.FlagColumn;
@@ -19,6 +20,11 @@ public final class Reputations {
   private static final FlagColumn HAS_AVOIDED_SOURCES = SEGMENT.addFlag();
   private static final FlagColumn HAS_REPORTER_HISTORY = SEGMENT.addFlag();
 
+  // Derived from the objects, which a search would otherwise read for most sources that it meets.
+  private static final FlagColumn IS_ON_PROBATION = SEGMENT.addFlag();
+  private static final IntColumn AVOIDED_FILTER = SEGMENT.addInt(AvoidedSources.FILTER_BITS);
+
+  private final Rows rows;
   private final Members members;
   private final Paths paths;
   private final SparseColumn<Reputation> reputations;
@@ -26,6 +32,7 @@ public final class Reputations {
   private final SparseColumn<ReporterHistory> reporterHistories;
 
   public Reputations(Rows rows, Members members, Paths paths) {
+    this.rows = rows;
     this.members = members;
     this.paths = paths;
     reputations = new SparseColumn<>(rows, HAS_REPUTATION);
@@ -34,29 +41,30 @@ public final class Reputations {
   }
 
   public boolean isBackedOff(int source, long nowMs) {
-    Reputation reputation = reputations.get(source);
+    Reputation reputation = isOnProbation(source) ? reputations.get(source) : null;
     return reputation != null && reputation.isBackedOff(nowMs);
   }
 
   /** Returns whether the source has been backed off since its last success. */
   public boolean isOnProbation(int source) {
-    Reputation reputation = reputations.get(source);
-    return reputation != null && reputation.isOnProbation();
+    return rows.get(source, IS_ON_PROBATION);
   }
 
   public void recordFailure(int source, int reporter, long nowMs) {
-    reputations.getOrAdd(source, Reputation::new).recordFailure(members.getPeerId(reporter), nowMs);
+    Reputation reputation = reputations.getOrAdd(source, Reputation::new);
+    reputation.recordFailure(members.getPeerId(reporter), nowMs);
+    rows.set(source, IS_ON_PROBATION, reputation.isOnProbation());
   }
 
   public void recordSuccess(int source, long nowMs) {
-    Reputation reputation = reputations.get(source);
-    if (reputation != null && !reputation.isBackedOff(nowMs)) {
+    if (!isBackedOff(source, nowMs)) {
       forgetFailures(source);
     }
   }
 
   public void forgetFailures(int source) {
     reputations.set(source, null);
+    rows.set(source, IS_ON_PROBATION, false);
   }
 
   public boolean isAvoiding(int viewer, int source, long nowMs) {
@@ -65,23 +73,26 @@ public final class Reputations {
 
   /** A peer to which no direct path has opened is not avoided if the path {@code isRelayed}. */
   public boolean isAvoiding(int viewer, int source, boolean isRelayed, long nowMs) {
-    AvoidedSources avoided = avoidedSources.get(viewer);
+    AvoidedSources avoided = findAvoidedSources(viewer, AvoidedSources.getFilterBits(members, source));
     return avoided != null
         && avoided.containsSource(source, isRelayed, paths.findPathResetMs(viewer, source), nowMs);
   }
 
-  public @Nullable AvoidedSources findAvoidedSources(int viewer) {
-    return avoidedSources.get(viewer);
+  /** Returns null if the viewer avoids no server. */
+  public @Nullable AvoidedSources findAvoidedServers(int viewer) {
+    return findAvoidedSources(viewer, AvoidedSources.SERVER_FILTER_BIT);
   }
 
   public void avoidSource(int viewer, int source, FailureKind kind, long nowMs) {
-    avoidedSources
-        .getOrAdd(viewer, () -> new AvoidedSources(members))
-        .addSource(source, kind, nowMs);
+    AvoidedSources avoided = avoidedSources.getOrAdd(viewer, () -> new AvoidedSources(members));
+    avoided.addSource(source, kind, nowMs);
+    rows.set(viewer, AVOIDED_FILTER, avoided.computeFilter(nowMs));
   }
 
   public void avoidCarriedPair(int viewer, int peer, long nowMs) {
-    avoidedSources.getOrAdd(viewer, () -> new AvoidedSources(members)).addCarriedPair(peer, nowMs);
+    AvoidedSources avoided = avoidedSources.getOrAdd(viewer, () -> new AvoidedSources(members));
+    avoided.addCarriedPair(peer, nowMs);
+    rows.set(viewer, AVOIDED_FILTER, avoided.computeFilter(nowMs));
   }
 
   /** Returns whether the viewer avoids {@code source} after a lease of this shard has failed. */
@@ -111,5 +122,10 @@ public final class Reputations {
 
   void setReputation(int source, Reputation reputation) {
     reputations.set(source, reputation);
+    rows.set(source, IS_ON_PROBATION, reputation.isOnProbation());
+  }
+
+  private @Nullable AvoidedSources findAvoidedSources(int viewer, int filterBits) {
+    return (rows.get(viewer, AVOIDED_FILTER) & filterBits) == 0 ? null : avoidedSources.get(viewer);
   }
 }
