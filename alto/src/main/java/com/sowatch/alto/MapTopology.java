@@ -21,6 +21,7 @@ public final class MapTopology implements Topology {
   private final int unmappedGroup;
   private final CostDefaults defaults;
   private final int[] localityCodes;
+  private final ScoreBounds bounds;
   private final String[] ispNames;
   private final CostScale costScale;
 
@@ -43,9 +44,10 @@ public final class MapTopology implements Topology {
             .map(pid -> pid.getIspName().intern())
             .toArray(String[]::new);
     this.costScale = CostScale.measureCosts(costs, ispNames, defaults.getMissingCost());
+    this.bounds = new ScoreBounds(costs, defaults, costScale, this.localityCodes);
   }
 
-  /** Replaces the codes of {@code other} without another pass over the costs. */
+  /** Replaces the codes of {@code other} without measuring the costs again. */
   private MapTopology(MapTopology other, int[] localityCodes) {
     this.version = other.version;
     this.maps = other.maps;
@@ -55,6 +57,7 @@ public final class MapTopology implements Topology {
     this.localityCodes = localityCodes;
     this.ispNames = other.ispNames;
     this.costScale = other.costScale;
+    this.bounds = new ScoreBounds(costs, defaults, costScale, localityCodes);
   }
 
   /** Returns a builder without PIDs. */
@@ -128,6 +131,11 @@ public final class MapTopology implements Topology {
   @Override
   public int touchCosts(int[] sourceGroups, int count, int viewerGroup) {
     return viewerGroup == unmappedGroup ? 0 : costs.touchCosts(sourceGroups, count, viewerGroup);
+  }
+
+  @Override
+  public int findMinSharedBitCount(int viewerGroup, float scoreLimit) {
+    return bounds.findMinSharedBitCount(viewerGroup, scoreLimit);
   }
 
   @Override

@@ -35,6 +35,15 @@ public interface Topology {
     return 0;
   }
 
+  /**
+   * Returns how many leading bits a group's {@link #getLocalityCode code} must share with that of
+   * {@code viewerGroup} for its {@link #getCostScale scaled} cost to be below {@code scoreLimit}.
+   * The result exceeds 32 if no group's is.
+   */
+  default int findMinSharedBitCount(int viewerGroup, float scoreLimit) {
+    return 0;
+  }
+
   /** Returns the conversion that makes prices independent of the unit of the map. */
   CostScale getCostScale();
 

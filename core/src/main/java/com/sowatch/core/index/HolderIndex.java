@@ -1,5 +1,6 @@
 package com.sowatch.core.index;
 
+import com.sowatch.alto.Topology;
 import static com.sowatch.core.flat.Rows.NONE;
 
 import com.sowatch.core.flat.IntColumn;
@@ -47,6 +48,14 @@ public final class HolderIndex {
     default float getScoreLimit() {
       return Float.POSITIVE_INFINITY;
     }
+
+    /**
+     * Returns how many leading bits of its locality code a range's group must share with the
+     * search's key to score below {@code scoreLimit}; more than 32 if no range can.
+     */
+    default int findMinSharedBitCount(float scoreLimit) {
+      return 0;
+    }
   }
 
   private static final int MAX_LEAF_SIZE = 64;
@@ -90,6 +99,8 @@ public final class HolderIndex {
   private int[] groups = new int[MAX_LEAF_SIZE];
   private int scannedCount;
   private boolean hasCandidate;
+  private float scoreLimit;
+  private int minSharedBitCount;
 
   /**
    * Creates an empty forest.
@@ -196,7 +207,12 @@ public final class HolderIndex {
   public void search(int root, long key, int firstPiece, int endPiece, Visitor visitor) {
     scannedCount = 0;
     hasCandidate = false;
-    searchNode(root, key, firstPiece, endPiece, visitor);
+    scoreLimit = Float.POSITIVE_INFINITY;
+    minSharedBitCount = 0;
+    if (isWorthSearching(root, firstPiece, endPiece)) {
+      updateLimit(visitor);
+      searchNode(root, Integer.SIZE, key, firstPiece, endPiece, visitor);
+    }
   }
 
   /**
@@ -253,23 +269,35 @@ public final class HolderIndex {
         && scannedCount < SCAN_LIMIT;
   }
 
-  private void searchNode(int node, long key, int firstPiece, int endPiece, Visitor visitor) {
-    if (!isWorthSearching(node, firstPiece, endPiece)) {
+  /** No locality code below {@code node} shares more than {@code sharedBitCount} with the key. */
+  private void searchNode(
+      int node, int sharedBitCount, long key, int firstPiece, int endPiece, Visitor visitor) {
+    if (sharedBitCount < minSharedBitCount || !isWorthSearching(node, firstPiece, endPiece)) {
       return;
     }
     if (isLeaf(node)) {
       visitCandidates(node, scoreLeaf(node, key, firstPiece, endPiece, visitor), visitor);
+      updateLimit(visitor);
       return;
     }
     int near = selectChild(node, key);
-    searchNode(near, key, firstPiece, endPiece, visitor);
-    if (hasCandidate && scannedCount >= SCAN_TARGET) {
+    searchNode(near, sharedBitCount, key, firstPiece, endPiece, visitor);
+    int farBitCount = Math.min(sharedBitCount, nodes.get(node, DEPTH));
+    if (farBitCount < minSharedBitCount || (hasCandidate && scannedCount >= SCAN_TARGET)) {
       return; // Tightening the bounds would cost a cache miss on each level.
     }
     int far = selectChild(node, ~key);
-    searchNode(far, key, firstPiece, endPiece, visitor);
+    searchNode(far, farBitCount, key, firstPiece, endPiece, visitor);
     nodes.set(node, MIN_START, Math.min(nodes.get(near, MIN_START), nodes.get(far, MIN_START)));
     nodes.set(node, MAX_END, Math.max(nodes.get(near, MAX_END), nodes.get(far, MAX_END)));
+  }
+
+  private void updateLimit(Visitor visitor) {
+    float limit = visitor.getScoreLimit();
+    if (limit != scoreLimit) {
+      scoreLimit = limit;
+      minSharedBitCount = limit > 0 ? visitor.findMinSharedBitCount(limit) : Integer.SIZE + 1;
+    }
   }
 
   /**
@@ -282,6 +310,9 @@ public final class HolderIndex {
       relocateEntries(leaf);
     }
     int count = collectCoveringSlots(leaf, firstPiece, endPiece);
+    if (minSharedBitCount > 0) {
+      count = retainNearSlots(count, LocalityKey.getLocalityCode(key));
+    }
     visitor.prefetchGroups(groups, count);
     int size = getSize(leaf);
     // Ties start at a slot that depends on the viewer, and not at the first to register.
@@ -326,6 +357,20 @@ public final class HolderIndex {
     nodes.set(leaf, MAX_END, maxEnd);
     scannedCount += size;
     return count;
+  }
+
+  /** Spares the other candidates a lookup of their cost, which nearly always misses the cache. */
+  private int retainNearSlots(int count, int localityCode) {
+    Topology topology = locator.getTopology();
+    int nearCount = 0;
+    for (int i = 0; i < count; i++) {
+      int difference = topology.getLocalityCode(groups[i]) ^ localityCode;
+      candidates[nearCount] = candidates[i];
+      groups[nearCount] = groups[i];
+      nearCount += Integer.numberOfLeadingZeros(difference) >= minSharedBitCount ? 1 : 0;
+    }
+    hasCandidate |= nearCount < count;
+    return nearCount;
   }
 
   private void visitCandidates(int leaf, int candidateCount, Visitor visitor) {

@@ -87,6 +87,11 @@ public final class SourceSearch {
     }
 
     @Override
+    public int findMinSharedBitCount(float scoreLimit) {
+      return ranker.findMinSharedBitCount(scoreLimit - classPrice);
+    }
+
+    @Override
     public boolean visitRange(int holder, float rangeScore) {
       considerHolder(holder, rangeScore);
       return bestScore < Float.POSITIVE_INFINITY;
@@ -108,6 +113,15 @@ public final class SourceSearch {
     @Override
     public float getScoreLimit() {
       return holderCount < MAX_RELAYED_HOLDER_COUNT ? bestScore : 0;
+    }
+
+    @Override
+    public int findMinSharedBitCount(float scoreLimit) {
+      float nearLimit = Math.nextUp(Ranker.COSTLY_SCORE);
+      return ranker.findMinSharedBitCount(
+          Math.max(
+              Math.min(nearLimit, scoreLimit - RelaySearch.getPrice(false)),
+              scoreLimit - RelaySearch.getPrice(true)));
     }
 
     @Override

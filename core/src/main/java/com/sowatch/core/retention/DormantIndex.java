@@ -182,6 +182,11 @@ final class DormantIndex implements HolderIndex.Visitor {
   }
 
   @Override
+  public int findMinSharedBitCount(float scoreLimit) {
+    return ranker.findMinSharedBitCount(Math.min(costLimit, scoreLimit));
+  }
+
+  @Override
   public boolean visitRange(int holder, float score) {
     Reachability holderClass = records.getReachability(holder);
     if (isRelayed

@@ -16,4 +16,8 @@ public final class LocalityKey {
     return (Integer.toUnsignedLong(topology.getLocalityCode(group)) << 31)
         | (Hashing.mixBits(peerId) >>> 33);
   }
+
+  public static int getLocalityCode(long key) {
+    return (int) (key >>> 31);
+  }
 }
