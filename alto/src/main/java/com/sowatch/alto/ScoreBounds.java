@@ -2,7 +2,9 @@ package com.sowatch.alto;
 
 import java.util.Arrays;
 
-/** For each group, the lowest scaled cost to it from outside each level of the locality hierarchy. */
+/**
+ * For each group, the lowest scaled cost to it from outside each level of the locality hierarchy.
+ */
 final class ScoreBounds {
   /** Two locality codes share from 0 to 32 leading bits. */
   private static final int LEVEL_COUNT = Integer.SIZE + 1;

@@ -117,8 +117,8 @@ final class EarlyFetchPlanner {
     for (int leadMs = maxLeadMs / 4; plan == null && leadMs <= maxLeadMs; leadMs *= 2) {
       if (leadMs > cadence.startMs() + LeaseWindow.FRAME_MS) {
         ranker.setDemand(buildDemand(findPiece(leadMs), 1));
-        int holder = search.findPeer(Ranker.DISTANT_SCORE);
-        plan = holder == NONE || ranker.isCostly(holder) ? null : planForHolder(holder, 0);
+        int holder = search.findNearPeer();
+        plan = holder == NONE ? null : planForHolder(holder, 0);
       } else if (leadMs == 0) {
         break;
       }

@@ -341,13 +341,15 @@ final class LeaseSelector {
             || claims.isRerankingDue(lease, nowMs))) {
       return lease;
     }
+    float bid = claims.getBid(lease, nowMs);
+    float relayPrice = isRelayed(lease) ? RelaySearch.getPrice(ranker.isCostly(source)) : 0;
     int alternative;
     if (isServer) {
       alternative =
           isReranking ? search.findSource(score) : search.findPeer(Float.POSITIVE_INFINITY);
     } else {
       // A viewer with a near server can yield its peer to one whose servers are all distant.
-      alternative = search.findOtherSource(lease);
+      alternative = search.findOtherSource(lease, score + relayPrice + bid - SWITCH_MARGIN);
     }
     float loss =
         alternative == NONE || alternative == source
@@ -357,8 +359,7 @@ final class LeaseSelector {
                     ? 0
                     : RelaySearch.getPrice(ranker.isCostly(alternative)))
                 - score
-                - (isRelayed(lease) ? RelaySearch.getPrice(ranker.isCostly(source)) : 0);
-    float bid = claims.getBid(lease, nowMs);
+                - relayPrice;
     // The first test spares most refreshes the window's price.
     boolean isBetter =
         loss < bid - SWITCH_MARGIN

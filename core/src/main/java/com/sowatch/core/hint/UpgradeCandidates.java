@@ -9,6 +9,7 @@ import com.sowatch.core.member.MemberLayout;
 import com.sowatch.core.member.PieceRanges;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Timing;
 import java.util.Arrays;
 
@@ -52,8 +53,11 @@ public final class UpgradeCandidates {
 
   private final Rows rows;
 
-  /** Twice the id of the viewer's ISP, plus 1 if it has a server. Most entries fail on this. */
-  private int[] keys = new int[2];
+  /**
+   * Twice the id of the viewer's ISP, plus 1 if it has a server, in place of the title of {@link
+   * PieceRanges the range} that it plays until its entry lapses. Most entries fail on this.
+   */
+  private long[] keys = new long[2];
 
   private int[] demands = new int[2 * DEMAND_LENGTH];
   private long[] viewers = new long[2 * VIEWER_LENGTH];
@@ -75,11 +79,16 @@ public final class UpgradeCandidates {
       index = count++;
     }
     rows.set(viewer, INDEX, index);
-    keys[index] = 2 * ispId + (hasServer ? 1 : 0);
     viewers[index * VIEWER_LENGTH + REFERENCE] = rows.getReference(viewer);
     viewers[index * VIEWER_LENGTH + TIME_MS] = nowMs;
     viewers[index * VIEWER_LENGTH + EXPIRY_MS] = expiryMs;
     storeDemand(index * DEMAND_LENGTH, demand);
+    int lastPiece = demand.firstPiece() + countPassedPieces(index, expiryMs);
+    keys[index] =
+        PieceRanges.packRange(
+            2 * ispId + (hasServer ? 1 : 0),
+            demand.firstPiece(),
+            Math.min(lastPiece + 1, Limits.MAX_PIECE_COUNT));
   }
 
   public void removeViewer(int viewer) {
@@ -97,8 +106,13 @@ public final class UpgradeCandidates {
    */
   public int findMatch(int firstIndex, int ispId, boolean isNear, long range, long nowMs) {
     for (int index = firstIndex; index < count; index++) {
-      boolean isInIsp = keys[index] >> 1 == ispId;
-      if ((isNear ? isInIsp : !isInIsp && (keys[index] & 1) == 1) && !hasLapsed(index, nowMs)) {
+      long key = keys[index];
+      int tag = PieceRanges.getTitleId(key);
+      boolean isInIsp = tag >> 1 == ispId;
+      if ((isNear ? isInIsp : (tag & 1) == 1 && !isInIsp)
+          && PieceRanges.getStart(key) < PieceRanges.getEnd(range)
+          && PieceRanges.getEnd(key) > PieceRanges.getStart(range)
+          && !hasLapsed(index, nowMs)) {
         int piece = demands[index * DEMAND_LENGTH + FIRST_PIECE] + countPassedPieces(index, nowMs);
         if (PieceRanges.containsPiece(range, piece)) {
           return index;

@@ -1,8 +1,8 @@
 package com.sowatch.core.index;
 
-import com.sowatch.alto.Topology;
 import static com.sowatch.core.flat.Rows.NONE;
 
+import com.sowatch.alto.Topology;
 import com.sowatch.core.flat.IntColumn;
 import com.sowatch.core.flat.ListColumn;
 import com.sowatch.core.flat.RowLayout;
@@ -58,7 +58,7 @@ public final class HolderIndex {
     }
   }
 
-  private static final int MAX_LEAF_SIZE = 64;
+  private static final int DEFAULT_MAX_LEAF_SIZE = 64;
 
   /** A search that has found a candidate stops after this many ranges. */
   private static final int SCAN_TARGET = 64;
@@ -93,10 +93,11 @@ public final class HolderIndex {
   private final Rows memberRows;
   private final ListColumn positions;
   private final Locator locator;
+  private final int maxLeafSize;
 
   // The search in progress.
-  private long[] candidates = new long[MAX_LEAF_SIZE];
-  private int[] groups = new int[MAX_LEAF_SIZE];
+  private long[] candidates = new long[DEFAULT_MAX_LEAF_SIZE];
+  private int[] groups = new int[DEFAULT_MAX_LEAF_SIZE];
   private int scannedCount;
   private boolean hasCandidate;
   private float scoreLimit;
@@ -108,6 +109,11 @@ public final class HolderIndex {
    * @param positions gets the leaf and slot of each of a holder's ranges; 0 if it is not indexed
    */
   public HolderIndex(Rows memberRows, ListColumn positions, Locator locator) {
+    this(memberRows, positions, locator, DEFAULT_MAX_LEAF_SIZE);
+  }
+
+  HolderIndex(Rows memberRows, ListColumn positions, Locator locator, int maxLeafSize) {
+    this.maxLeafSize = maxLeafSize;
     this.memberRows = memberRows;
     this.positions = positions;
     this.locator = locator;
@@ -433,7 +439,7 @@ public final class HolderIndex {
     resizeLeaf(leaf, last);
     int node = leaf;
     for (int parent = nodes.get(leaf, PARENT);
-        last < MAX_LEAF_SIZE / 4 && parent != NONE && tryMergeChildren(parent);
+        last < maxLeafSize / 4 && parent != NONE && tryMergeChildren(parent);
         parent = nodes.get(parent, PARENT)) {
       node = parent;
     }
@@ -449,7 +455,7 @@ public final class HolderIndex {
   }
 
   private boolean trySplitLeaf(int leaf) {
-    if (getSize(leaf) < MAX_LEAF_SIZE || nodes.get(leaf, DEPTH) == LocalityKey.BIT_COUNT) {
+    if (getSize(leaf) < maxLeafSize || nodes.get(leaf, DEPTH) == LocalityKey.BIT_COUNT) {
       return false;
     }
     nodes.set(leaf, LEFT, addNode(leaf));
@@ -462,7 +468,7 @@ public final class HolderIndex {
   private boolean tryMergeChildren(int node) {
     int left = nodes.get(node, LEFT);
     int right = nodes.get(node, RIGHT);
-    if (!isLeaf(left) || !isLeaf(right) || getSize(left) + getSize(right) >= MAX_LEAF_SIZE / 2) {
+    if (!isLeaf(left) || !isLeaf(right) || getSize(left) + getSize(right) >= maxLeafSize / 2) {
       return false;
     }
     nodes.set(node, LEFT, NONE);

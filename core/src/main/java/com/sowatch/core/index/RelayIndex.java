@@ -14,6 +14,9 @@ public final class RelayIndex {
   /** Each relay has the range of piece 0. */
   private static final long RANGE = PieceRanges.packRange(0, 0, 1);
 
+  /** A search scores every relay of a leaf, and usually takes one of the first five. */
+  private static final int MAX_LEAF_SIZE = 16;
+
   private final MemberTables tables;
   private final HolderIndex holders;
   private final int ipv4Root;
@@ -21,7 +24,7 @@ public final class RelayIndex {
 
   RelayIndex(MemberTables tables, Locator locator) {
     this.tables = tables;
-    holders = new HolderIndex(tables.rows, POSITIONS, locator);
+    holders = new HolderIndex(tables.rows, POSITIONS, locator, MAX_LEAF_SIZE);
     ipv4Root = holders.addTrie(0);
     ipv6Root = holders.addTrie(0);
   }

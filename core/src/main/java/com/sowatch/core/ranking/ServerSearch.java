@@ -65,6 +65,25 @@ final class ServerSearch {
     return best;
   }
 
+  /**
+   * Returns any server of the nearest site below {@code scoreLimit}, and reads no server's state.
+   */
+  int findNearestServer(float scoreLimit) {
+    ServerIndex.TitleSites sites = servers.findSites(ranker.getSwarm());
+    int[] groups = sites.getGroups();
+    ranker.prefetchCosts(groups, groups.length);
+    int bestIndex = -1;
+    float lowestScore = scoreLimit;
+    for (int i = 0; i < groups.length; i++) {
+      float score = ranker.scoreServerGroup(groups[i]);
+      if (score < lowestScore) {
+        bestIndex = i;
+        lowestScore = score;
+      }
+    }
+    return bestIndex < 0 ? NONE : sites.getSite(bestIndex).getServer(0);
+  }
+
   /** Returns each site's best eligible holder, with or without a free slot. */
   List<Integer> listCandidates() {
     return servers

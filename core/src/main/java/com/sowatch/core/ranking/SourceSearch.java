@@ -41,6 +41,11 @@ public final class SourceSearch {
   /** Bounds the holders for which a relay is sought. */
   private static final int MAX_RELAYED_HOLDER_COUNT = 3;
 
+  private static final float NEAR_GROUP_LIMIT = Math.nextUp(Ranker.COSTLY_SCORE);
+
+  /** How far above the lowest the score of a second choice may be. It only sets a price. */
+  private static final float PRICE_TOLERANCE = 0.3f;
+
   private final Leases leases;
   private final Members members;
   private final Paths paths;
@@ -62,6 +67,16 @@ public final class SourceSearch {
   private int skippedPeer;
   private int bestPeer;
   private float bestScore;
+
+  /** The score that a holder must be below to be read. At most {@link #bestScore}. */
+  private float visitLimit;
+
+  /** A result with at least this score is not leased, so it need not be the best. */
+  private float leaseLimit = Float.POSITIVE_INFINITY;
+
+  /** Groups with at least this score may be left out. */
+  private float groupLimit = Float.POSITIVE_INFINITY;
+
   private int firstPiece;
 
   /** That of the trie being searched. */
@@ -83,12 +98,12 @@ public final class SourceSearch {
 
     @Override
     public float getScoreLimit() {
-      return bestScore;
+      return visitLimit;
     }
 
     @Override
     public int findMinSharedBitCount(float scoreLimit) {
-      return ranker.findMinSharedBitCount(scoreLimit - classPrice);
+      return ranker.findMinSharedBitCount(Math.min(groupLimit, scoreLimit - classPrice));
     }
 
     @Override
@@ -112,15 +127,14 @@ public final class SourceSearch {
 
     @Override
     public float getScoreLimit() {
-      return holderCount < MAX_RELAYED_HOLDER_COUNT ? bestScore : 0;
+      return holderCount < MAX_RELAYED_HOLDER_COUNT ? visitLimit : 0;
     }
 
     @Override
     public int findMinSharedBitCount(float scoreLimit) {
-      float nearLimit = Math.nextUp(Ranker.COSTLY_SCORE);
       return ranker.findMinSharedBitCount(
           Math.max(
-              Math.min(nearLimit, scoreLimit - RelaySearch.getPrice(false)),
+              Math.min(NEAR_GROUP_LIMIT, scoreLimit - RelaySearch.getPrice(false)),
               scoreLimit - RelaySearch.getPrice(true)));
     }
 
@@ -134,6 +148,10 @@ public final class SourceSearch {
           && !ranker.isEligible(holder)
           && windows.findWindow(holder) != null) {
         holderCount++;
+        if (score >= leaseLimit) {
+          offerPeer(holder, score + ranker.scoreLoad(holder));
+          return true;
+        }
         int relay = relaySearch.findRelay(holder);
         if (relay != NONE) {
           offerPeer(
@@ -171,15 +189,35 @@ public final class SourceSearch {
     return preferServer(findPeer(scoreLimit));
   }
 
-  /** Returns the best source with a free slot, apart from the peer of {@code lease}. */
-  public int findOtherSource(int lease) {
+  /**
+   * Returns the best source with a free slot, apart from the peer of {@code lease}, if it scores
+   * below {@code switchLimit}. Otherwise the result is an estimate: a peer within {@link
+   * #PRICE_TOLERANCE} of the best, whose relay has not been sought, or a server of the nearest
+   * site.
+   */
+  public int findOtherSource(int lease, float switchLimit) {
     skippedPeer = leases.getSource(lease);
+    leaseLimit = switchLimit;
     int peer =
         ranker.isCostly(skippedPeer) || leases.findRelay(lease) != NONE
             ? findPeer(Float.POSITIVE_INFINITY)
             : searchHolders(false, Float.POSITIVE_INFINITY);
     skippedPeer = NONE;
-    return preferServer(peer);
+    leaseLimit = Float.POSITIVE_INFINITY;
+    if (switchLimit > ranker.getServerPrice()) {
+      return preferServer(peer);
+    }
+    int server =
+        bestScore <= ranker.getServerPrice() ? NONE : serverSearch.findNearestServer(bestScore);
+    return server == NONE ? peer : server;
+  }
+
+  /** Returns the best peer with a free slot that is not {@link Ranker#isCostly costly}. */
+  public int findNearPeer() {
+    groupLimit = NEAR_GROUP_LIMIT;
+    int peer = findPeer(Ranker.DISTANT_SCORE);
+    groupLimit = Float.POSITIVE_INFINITY;
+    return peer == NONE || ranker.isCostly(peer) ? NONE : peer;
   }
 
   /**
@@ -190,7 +228,7 @@ public final class SourceSearch {
     hasMetIneligibleHolder = false;
     int direct = searchHolders(false, scoreLimit);
     if (ranker.allowsRelay()
-        && bestScore > RelaySearch.NEAR_PRICE
+        && visitLimit > RelaySearch.NEAR_PRICE
         && (direct == NONE || ranker.isCostly(direct))) {
       searchRelayedHolders();
     }
@@ -273,6 +311,7 @@ public final class SourceSearch {
   private int searchHolders(boolean isClaimable, float scoreLimit) {
     bestPeer = NONE;
     bestScore = scoreLimit;
+    visitLimit = scoreLimit;
     firstPiece = ranker.getDemand().firstPiece();
     if (ranker.isViewerServerOnly()) {
       return NONE;
@@ -284,7 +323,7 @@ public final class SourceSearch {
       int root = findUsableHolders(sourceClass, isClaimable);
       if (root != NONE) {
         classPrice = ranker.getClassPrice(sourceClass);
-        searchTrie(classPrice < bestScore ? root : NONE, visitor);
+        searchTrie(classPrice < visitLimit ? root : NONE, visitor);
       }
     }
     // Silence is noticed here, not by a timer for each peer.
@@ -323,8 +362,7 @@ public final class SourceSearch {
           && isOpenToViewer(peer)
           && ranker.scoreSource(peer) < bestScore
           && windows.findWindow(peer) != null) {
-        bestPeer = peer;
-        bestScore = ranker.scoreSource(peer);
+        offerPeer(peer, ranker.scoreSource(peer));
       }
       peer = paths.getNextNeighbour(peer);
     }
@@ -348,7 +386,7 @@ public final class SourceSearch {
     float slotScore =
         isBusy ? claims.getSlotPrice(holder) : ranker.scoreFreeSlot(holder, rangeScore);
     float score = rangeScore + (ranker.scoreLoad(holder) + slotScore);
-    if (score < bestScore && !claims.isKeptFrom(holder, ranker.getViewer(), nowMs)) {
+    if (score < visitLimit && !claims.isKeptFrom(holder, ranker.getViewer(), nowMs)) {
       if (ranker.isEligible(holder)) {
         offerPeer(holder, score + (isBusy ? 0 : windows.priceWindow(holder)));
       } else {
@@ -362,6 +400,7 @@ public final class SourceSearch {
     if (score < bestScore) {
       bestPeer = peer;
       bestScore = score;
+      visitLimit = Math.min(visitLimit, Math.clamp(leaseLimit, score - PRICE_TOLERANCE, score));
     }
   }
 

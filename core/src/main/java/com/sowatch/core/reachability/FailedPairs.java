@@ -1,6 +1,5 @@
 package com.sowatch.core.reachability;
 
-import java.util.Collections;
 import com.sowatch.core.flat.FlagColumn;
 import com.sowatch.core.flat.IntColumn;
 import com.sowatch.core.flat.RowLayout;
@@ -11,6 +10,7 @@ import com.sowatch.core.member.MemberLayout;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.ViewerIds;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -153,7 +153,8 @@ public final class FailedPairs {
 
   boolean hasFailed(long addressKey, int source, long nowMs) {
     int bits = getFilterBits(addressKey);
-    Pairs pairs = (rows.get(source, ADDRESS_FILTER) & bits) == bits ? pairsBySource.get(source) : null;
+    Pairs pairs =
+        (rows.get(source, ADDRESS_FILTER) & bits) == bits ? pairsBySource.get(source) : null;
     for (int i = 0; pairs != null && i < pairs.entries.size(); i++) {
       Pair pair = pairs.entries.get(i);
       if ((pair.addressKey == addressKey || pair.addressKey == ANY_ADDRESS_KEY)

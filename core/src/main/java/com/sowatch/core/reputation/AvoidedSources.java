@@ -1,12 +1,12 @@
 package com.sowatch.core.reputation;
 
-import com.sowatch.protocol.Hashing;
 import static com.sowatch.core.flat.Rows.NEVER;
 import static com.sowatch.core.flat.Rows.NONE;
 
 import com.sowatch.core.member.Members;
 import com.sowatch.core.reachability.FailedPairs;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;

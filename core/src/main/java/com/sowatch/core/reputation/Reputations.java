@@ -1,9 +1,9 @@
 package com.sowatch.core.reputation;
 
-import com.sowatch.core.flat.IntColumn;
 import static com.sowatch.core.flat.Rows.NONE;
 
 import com.sowatch.core.flat.FlagColumn;
+import com.sowatch.core.flat.IntColumn;
 import com.sowatch.core.flat.RowLayout;
 import com.sowatch.core.flat.Rows;
 import com.sowatch.core.flat.SparseColumn;
@@ -73,7 +73,8 @@ public final class Reputations {
 
   /** A peer to which no direct path has opened is not avoided if the path {@code isRelayed}. */
   public boolean isAvoiding(int viewer, int source, boolean isRelayed, long nowMs) {
-    AvoidedSources avoided = findAvoidedSources(viewer, AvoidedSources.getFilterBits(members, source));
+    AvoidedSources avoided =
+        findAvoidedSources(viewer, AvoidedSources.getFilterBits(members, source));
     return avoided != null
         && avoided.containsSource(source, isRelayed, paths.findPathResetMs(viewer, source), nowMs);
   }

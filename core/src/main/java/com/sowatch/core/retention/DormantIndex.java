@@ -148,6 +148,12 @@ final class DormantIndex implements HolderIndex.Visitor {
     return bestPeer;
   }
 
+  /** Returns whether {@link #findPeer} or {@link #findRelayedPeer} would find a peer. */
+  boolean containsHolder(int viewer, int titleId, int firstPiece, int endPiece, float limit) {
+    return findPeer(viewer, titleId, firstPiece, endPiece, limit) != NONE
+        || (ranker.allowsRelay() && findRelayedPeer(viewer, titleId, endPiece, limit) != NONE);
+  }
+
   /** Repeats the last {@link #findPeer} among the peers behind NAT, whatever the viewer's class. */
   int findRelayedPeer(int viewer, int titleId, int endPiece, float limit) {
     beginSearch(limit, true);

@@ -124,6 +124,13 @@ final class WakePlanner {
     }
     rows.set(viewer, SEARCH_DUE_MS, nowMs + SEARCH_INTERVAL_MS);
     float score = findLeasedScore(viewer, demand, piece);
+    // Few viewers have a dormant holder, so only those search the other peers.
+    if (score <= Ranker.COSTLY_SCORE
+        || !(ranker.isRelayMissing()
+            || dormant.containsHolder(
+                viewer, demand.titleId(), piece, piece + MIN_PIECE_COUNT, score - WAKE_MARGIN))) {
+      return;
+    }
     score = Math.min(score, search.findPeerScore(piece, score));
     if (score <= Ranker.COSTLY_SCORE) {
       return;
