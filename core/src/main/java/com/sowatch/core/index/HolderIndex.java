@@ -202,56 +202,11 @@ public final class HolderIndex {
     return memberRows.touchList(holder, positions);
   }
 
-  /** Returns the leaf and slot of one of the holder's ranges, or 0. */
-  long findPosition(int holder, int rangeIndex) {
-    return rangeIndex < getRangeCount(holder) ? memberRows.get(holder, positions, rangeIndex) : 0;
-  }
-
-  /**
-   * Brings the spans at the first {@code count} results of {@link #findPosition} into the cache.
-   */
-  long touchSpans(long[] spanPositions, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += nodes.touchRow(getLeaf(spanPositions[i]));
-    }
-    for (int i = 0; i < count; i++) {
-      long position = spanPositions[i];
-      sum += position == 0 ? 0 : nodes.get(getLeaf(position), SPANS, getSlot(position));
-    }
-    return sum;
-  }
-
-  private int[] leaves = new int[1000];
-
-  public long touchLeaves(int[] roots, long[] keys, int trieCount) {
-    long sum = 0;
-    int leafCount = 0;
-    for (int count = trieCount; count > 0; ) {
-      for (int i = 0; i < count; i++) {
-        sum += nodes.touchRow(roots[i]);
-      }
-      int next = 0;
-      for (int i = 0; i < count; i++) {
-        int node = roots[i];
-        int child = selectChild(node, keys[i]);
-        leaves[leafCount] = node;
-        roots[next] = child;
-        keys[next] = keys[i];
-        next += Integer.signum(child);
-        leafCount += 1 - Integer.signum(child);
-      }
-      count = next;
-    }
-    for (int i = 0; i < leafCount; i++) {
-      int size = getSize(leaves[i]);
-      if (size > 0) {
-        long[] a = nodes.getArray(leaves[i], SPANS);
-        int o = nodes.getOffset(leaves[i], SPANS);
-        sum += a[o] + a[o + size / 3] + a[o + 2 * size / 3] + a[o + size - 1];
-      }
-    }
-    return sum;
+  /** Brings the span of the holder's last range into the cache. */
+  long touchSpan(int holder) {
+    int count = getRangeCount(holder);
+    long position = count == 0 ? 0 : memberRows.get(holder, positions, count - 1);
+    return position == 0 ? 0 : nodes.get(getLeaf(position), SPANS, getSlot(position));
   }
 
   /** Visits the ranges nearest to {@code key} that cover {@code firstPiece} to {@code endPiece}. */

@@ -55,11 +55,6 @@ public final class Swarm {
     return roots[computeIndex(family, reachability, isClaimable)];
   }
 
-  /** Brings the swarm and its roots into the cache. */
-  public long touchState() {
-    return roots[0] + lastDemandMs + exchangeCount;
-  }
-
   public @Nullable RecipientCandidates findRecipientCandidates() {
     return recipientCandidates;
   }

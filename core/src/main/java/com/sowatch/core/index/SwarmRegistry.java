@@ -70,7 +70,6 @@ public final class SwarmRegistry {
   private ShardPolicy policy = ShardPolicy.DEFAULT;
   private ServerOnlyIsps serverOnlyIsps = new ServerOnlyIsps(policy.serverOnlyIsps());
   private long loadWindowStartMs;
-  private long[] touchedPositions = {};
 
   public SwarmRegistry(MemberTables tables, Locator locator, long nowMs) {
     rows = tables.rows;
@@ -255,21 +254,9 @@ public final class SwarmRegistry {
     return holders.touchPositions(peer);
   }
 
-  /** Brings the leaf entries into the cache that the next heartbeats of some peers will change. */
-  public long touchEntries(int[] peers, int count) {
-    if (touchedPositions.length < count) {
-      touchedPositions = new long[count];
-    }
-    int positionCount = 0;
-    for (int i = 0; i < count; i++) {
-      int peer = peers[i];
-      int titleId = members.getWatchedTitleId(peer);
-      if (titleId != Members.NO_TITLE && rows.get(peer, IS_INDEXED)) {
-        int rangeIndex = Math.max(0, holdings.findFirstIndex(peer, titleId + 1) - 1);
-        touchedPositions[positionCount++] = holders.findPosition(peer, rangeIndex);
-      }
-    }
-    return holders.touchSpans(touchedPositions, positionCount);
+  /** Brings the leaf entry into the cache that the peer's next heartbeat probably changes. */
+  public long touchEntry(int peer) {
+    return holders.touchSpan(peer);
   }
 
   /**

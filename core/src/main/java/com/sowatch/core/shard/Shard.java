@@ -137,7 +137,7 @@ public final class Shard {
    * nothing, so the ids need not be authenticated.
    */
   public void prefetchMembers(long[] peerIds, int count) {
-    batchLookup.prefetchMembers(peerIds, count, lastActiveMs);
+    batchLookup.prefetchMembers(peerIds, count);
   }
 
   /** Handles one exchange without pacing its sender. */
