@@ -175,6 +175,42 @@ class ShardLivenessTest {
   }
 
   @Test
+  void newLeaderDefersAJoinUntilItHasHeardTheServer() {
+    ScriptedClient server = fixture.addServer(0, 1);
+    fixture.electLeader();
+
+    assertThat(requestRefusalReason()).isEqualTo(RefusalReason.DEFERRED);
+    server.sendHeartbeat();
+    server.sendHeartbeat();
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(server.peerId);
+    assertThat(requestRefusalReason()).as("without a free slot").isEqualTo(RefusalReason.NO_SOURCE);
+  }
+
+  @Test
+  void expiredServerDefersJoinsUntilItCountsAsDown() {
+    fixture.addPeer(0, 1, 100, 150);
+    fixture.sources.remove(fixture.addServer(0, 5));
+
+    fixture.advanceTime(Timing.STAMP_VALIDITY_MS);
+    assertThat(requestRefusalReason()).isEqualTo(RefusalReason.DEFERRED);
+    fixture.advanceTime(Timing.STAMP_VALIDITY_MS);
+    assertThat(requestRefusalReason()).isEqualTo(RefusalReason.NO_SOURCE);
+  }
+
+  @Test
+  void shardThatHasHeardNobodyTakesNoServerForDown() {
+    fixture.sources.remove(fixture.addServer(0, 5));
+
+    fixture.advanceTime(120_000);
+
+    assertThat(requestRefusalReason()).isEqualTo(RefusalReason.DEFERRED);
+  }
+
+  private RefusalReason requestRefusalReason() {
+    return fixture.addViewer(0).requestList(Purpose.JOIN, 5).refusal().reason();
+  }
+
+  @Test
   void replayAfterFailoverDoesNotRestoreAnEvictedPiece() {
     ScriptedClient peer = fixture.addPeer(0, 5, 0, 50);
     Exchange earlier = peer.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(0, 51)));

@@ -14,7 +14,7 @@ public enum RefusalReason {
   RATE_LIMITED,
   /** The leader does not yet have the map version that the viewer or the shard has used. */
   MAP_BEHIND,
-  /** The refresh is postponed while a new leader hears from sources. The current list is valid. */
+  /** The list is postponed until the leader has heard the sources. A current list stays valid. */
   DEFERRED,
   /** No live source with a free slot holds the pieces. */
   NO_SOURCE,

@@ -20,6 +20,7 @@ import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.SourceList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,12 @@ public final class ListService {
 
     public Answer withOriginAdvice() {
       return new Answer(null, extensions, USE_ORIGIN);
+    }
+
+    /** Replaces a refusal for lack of a source by one that claims no such knowledge. */
+    public Answer withDeferral() {
+      int retryAfterMs = Objects.requireNonNull(refusal).retryAfterMs();
+      return new Answer(null, extensions, new Refusal(RefusalReason.DEFERRED, retryAfterMs));
     }
 
     /** Returns whether it takes the viewer's leases on peers away, without a list. */

@@ -52,6 +52,7 @@ final class ExchangeProcessor {
   private final SwarmRegistry swarms;
   private final ServerIndex servers;
   private final ShardServices services;
+  private final UnheardServers unheardServers;
 
   ExchangeProcessor(MemberTables tables, Indexes indexes, ShardServices services) {
     this.tables = tables;
@@ -64,6 +65,7 @@ final class ExchangeProcessor {
     swarms = indexes.swarms();
     servers = indexes.servers();
     this.services = services;
+    unheardServers = new UnheardServers(tables, servers);
   }
 
   /** Returns the reply to an audit, which changes nothing. */
@@ -98,6 +100,7 @@ final class ExchangeProcessor {
         sessions.getIncarnation(member) == exchange.incarnation()
             && sessions.getLastSequence(member) == exchange.sequence();
     long elapsedMs = nowMs - sessions.getLastExchangeMs(member);
+    unheardServers.recordExchange(nowMs);
     updateSession(member, sender, exchange, stamp, echoMs);
     Connectivity connectivity = exchange.connectivity();
     Mapping mapping = tables.paths.updateMember(member, sender, connectivity, isEchoFresh, nowMs);
@@ -203,10 +206,14 @@ final class ExchangeProcessor {
     if (answer.refusal() == null) {
       services.caches.planWake(viewer, demand, nowMs);
     }
+    boolean isNoSource =
+        answer.refusal() != null && answer.refusal().reason() == RefusalReason.NO_SOURCE;
     if (!exchange.hasCapability(Capabilities.ORIGIN) || exchange.isCopier()) {
-      return answer;
+      return isNoSource && unheardServers.containsHolder(demand.titleId(), nowMs)
+          ? answer.withDeferral()
+          : answer;
     }
-    if (answer.refusal() != null && answer.refusal().reason() == RefusalReason.NO_SOURCE) {
+    if (isNoSource) {
       services.caches.planWake(viewer, demand, nowMs);
       return answer.withOriginAdvice();
     }

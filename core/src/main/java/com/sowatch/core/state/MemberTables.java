@@ -25,6 +25,8 @@ import com.sowatch.core.reputation.Reputations;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.RetentionEpoch;
 import com.sowatch.core.table.ShardTable;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The owners of members' and leases' columns. Its users copy the ones that they need. */
 public final class MemberTables {
@@ -50,6 +52,9 @@ public final class MemberTables {
   public final Availability availability;
   public final RelayWindows relayWindows;
   public final HintQueue hints;
+
+  /** See {@link Members#getReference}. These are the servers of earlier terms' records. */
+  public final List<Long> inheritedServerReferences = new ArrayList<>();
 
   /** Creates empty tables for a term that starts from {@code table}. See {@link TableLoader}. */
   public MemberTables(

@@ -81,6 +81,9 @@ public final class TableLoader {
     tables.holdings.loadRecord(source, value);
     sessions.setIncarnation(source, tables.holdings.getIncarnation(source));
     sessions.setLastExchangeMs(source, nowMs - tables.holdings.getInheritedSilenceMs(source));
+    if (tables.members.isServer(source)) {
+      tables.inheritedServerReferences.add(tables.members.getReference(source));
+    }
   }
 
   private void loadSourceDetail(long key, ByteBuffer value) {
