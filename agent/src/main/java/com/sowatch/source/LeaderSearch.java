@@ -42,7 +42,7 @@ final class LeaderSearch {
   /** Whether a hint has replaced the presumed leader since a leader last answered. */
   private boolean isLeaderHinted;
 
-  /** Whether a tracker has named the presumed leader in reply to the pending exchange. */
+  /** Whether a tracker has named the presumed leader since a leader last answered. */
   private boolean isLeaderConfirmed;
 
   /** Whether only the presumed leader can have sent some acknowledgement of the latest term. */
@@ -91,16 +91,26 @@ final class LeaderSearch {
     return isAskingAlternate && lossyAnswerCount == 0;
   }
 
+  boolean hasRecentLoss() {
+    return lossyAnswerCount > 0;
+  }
+
+  /** Records whether a leader's answer needed a second copy of the exchange. */
+  void recordLoss(boolean wasLost) {
+    lossyAnswerCount = wasLost ? LOSS_MEMORY_COUNT : Math.max(0, lossyAnswerCount - 1);
+  }
+
+  /** Returns whether the presumed leader has missed a datagram. */
+  boolean isLeaderSilent() {
+    return leader.equals(silentLeader);
+  }
+
   boolean hasAskedAlternate() {
     return hasAskedAlternate;
   }
 
   boolean isAwaitingAlternate() {
     return target.equals(silentAlternate);
-  }
-
-  void onExchangeBegun() {
-    isLeaderConfirmed = false;
   }
 
   /** Asks the leader next, and then each other replica. */
@@ -207,8 +217,7 @@ final class LeaderSearch {
     boolean isAmbiguous = isAwaitingAlternate() && !isLeaderConfirmed && !isLeaderProved;
     Endpoint sender = leader;
     if (!isLeaderHinted && (isLeaderSuspect || (isAmbiguous && wasAnswerAmbiguous))) {
-      sender =
-          silentAlternate != null ? silentAlternate : leader.equals(silentLeader) ? target : leader;
+      sender = silentAlternate != null ? silentAlternate : isLeaderSilent() ? target : leader;
     }
     boolean keepsLeader = sender.equals(leader);
     isLeaderProved =
@@ -227,16 +236,13 @@ final class LeaderSearch {
 
   private void adoptLeader(Endpoint sender) {
     silentAlternate = null;
-    lossyAnswerCount =
-        timeoutCount > 0 && leader.equals(sender) && !isLeaderHinted
-            ? LOSS_MEMORY_COUNT
-            : Math.max(0, lossyAnswerCount - 1);
     timeoutCount = 0;
     leaderTimeoutCount = 0;
     isSweeping = false;
     hasAskedAlternate = false;
     wasAnswerAmbiguous = false;
     isLeaderHinted = false;
+    isLeaderConfirmed = false;
     silentLeader = null;
     leader = sender;
     target = sender;

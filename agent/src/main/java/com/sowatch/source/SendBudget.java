@@ -68,8 +68,9 @@ final class SendBudget {
     return nowMs - Math.min(unansweredSinceMs, nowMs);
   }
 
-  void onAnswered() {
-    boolean isIsolatedLoss = failureCount > 0 && failureCount <= MAX_ISOLATED_FAILURE_COUNT;
+  /** {@code wasLost} is false if the timeouts were due to a late reply or a change of leader. */
+  void onAnswered(boolean wasLost) {
+    boolean isIsolatedLoss = wasLost && failureCount <= MAX_ISOLATED_FAILURE_COUNT;
     lossScore = Numbers.clamp(lossScore + (isIsolatedLoss ? LOSS_SCORE : -1), 0, 4 * LOSS_SCORE);
     failureCount = 0;
     unansweredSinceMs = Long.MAX_VALUE;

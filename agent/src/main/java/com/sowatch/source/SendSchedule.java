@@ -15,10 +15,15 @@ final class SendSchedule {
   static final long NEVER = Long.MAX_VALUE;
 
   private static final int MIN_TIMEOUT_MS = 250;
-  private static final int MAX_TIMEOUT_MS = 1_500;
 
-  /** A viewer may be waiting for a list, so its first retransmission comes earlier. */
-  private static final int MIN_LIST_TIMEOUT_MS = 100;
+  /** The timeout exceeds the round trip by at most this much. */
+  private static final int MAX_TIMEOUT_MARGIN_MS = 600;
+
+  /** A viewer without a source waits for its list, so its first retransmission comes earlier. */
+  private static final int MIN_URGENT_TIMEOUT_MS = 100;
+
+  /** For a heartbeat or a retransmission without evidence of loss. See journal/late-trackers.md. */
+  private static final int MIN_ROUTINE_TIMEOUT_MS = 800;
 
   /** An overloaded tracker has a backlog, which earlier repetitions would keep from draining. */
   private static final int MIN_PACED_TIMEOUT_MS = 600;
@@ -52,7 +57,7 @@ final class SendSchedule {
   private long paceEndMs = Long.MIN_VALUE;
   private long timeoutMs = NEVER;
   private long lastSentMs;
-  private long answeredMs;
+  private long answeredMs = Long.MIN_VALUE;
 
   // By the last acknowledgement: when the shard expects the next exchange, and its first return.
   private long heartbeatDueMs = Long.MIN_VALUE;
@@ -113,10 +118,11 @@ final class SendSchedule {
    *
    * @param usualAttemptCount what the exchange's deadline is worth if nothing is known of the cause
    */
-  boolean isRepetitionUseful(int usualAttemptCount, long timeMs) {
+  boolean isRepetitionUseful(int usualAttemptCount, boolean hasLoss, long timeMs) {
     boolean isLoss = budget.isPathLossy() || (hasHint && hasTimedOut && returnNumber == 0);
+    int lossCount = hasLoss ? MAX_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT - 1;
     // Under a pace, more attempts would multiply the loss that a small excess causes.
-    int maxCount = isPaced() ? 2 : Math.max(usualAttemptCount, isLoss ? MAX_ATTEMPT_COUNT : 1);
+    int maxCount = isPaced() ? 2 : Math.max(usualAttemptCount, isLoss ? lossCount : 1);
     return (attemptCount < maxCount && !isUnreachable(timeMs)) || isAttemptFree(timeMs);
   }
 
@@ -279,10 +285,29 @@ final class SendSchedule {
   }
 
   /** Returns how long to wait for a reply before a retransmission is worth a token. */
-  int getReplyTimeoutMs(boolean isListRequest) {
-    boolean isUrgent = isListRequest && smoothedRoundTripMs > 0 && unansweredSinceMs == NEVER;
-    int minMs = isPaced() ? MIN_PACED_TIMEOUT_MS : isUrgent ? MIN_LIST_TIMEOUT_MS : MIN_TIMEOUT_MS;
-    return Numbers.clamp(2L * smoothedRoundTripMs, minMs, MAX_TIMEOUT_MS);
+  int getReplyTimeoutMs(boolean isUrgent, boolean isRoutine) {
+    boolean isShort = isUrgent && smoothedRoundTripMs > 0;
+    int minMs = isPaced() ? MIN_PACED_TIMEOUT_MS : isShort ? MIN_URGENT_TIMEOUT_MS : MIN_TIMEOUT_MS;
+    return Numbers.clamp(
+        smoothedRoundTripMs + Math.min(smoothedRoundTripMs, MAX_TIMEOUT_MARGIN_MS),
+        isRoutine ? MIN_ROUTINE_TIMEOUT_MS : minMs,
+        Timing.REPLY_TIMEOUT_MS);
+  }
+
+  /** Returns whether a reply at {@code nowMs} is as quick as usual for the latest datagram. */
+  boolean isReplyPrompt(long nowMs) {
+    return nowMs - lastSentMs < getReplyTimeoutMs(false, false);
+  }
+
+  /** The estimate rises at once, because a link has only one sample in each interval. */
+  void raiseRoundTrip(long roundTripMs) {
+    smoothedRoundTripMs = Numbers.clamp(roundTripMs, smoothedRoundTripMs, Timing.REPLY_TIMEOUT_MS);
+  }
+
+  /** Returns whether this is the first round after so long a silence that the route may be old. */
+  boolean isRouteUnconfirmed() {
+    return unansweredSinceMs == roundStartMs
+        && answeredMs < roundStartMs - Timing.STAMP_VALIDITY_MS;
   }
 
   void onTimeout(long nowMs) {
@@ -332,11 +357,11 @@ final class SendSchedule {
   }
 
   /** A leader has replied to the exchange that was first sent at {@code firstSentMs}. */
-  void onAnswered(long firstSentMs, int newPaceMs, long nowMs) {
+  void onAnswered(long firstSentMs, int newPaceMs, boolean wasLost, long nowMs) {
     // The cap keeps a failover from inflating the estimate, yet lets it grow to fit a long path.
-    int sampleMs = (int) Math.min(nowMs - firstSentMs, 2L * getReplyTimeoutMs(false));
+    int sampleMs = (int) Math.min(nowMs - firstSentMs, 2L * getReplyTimeoutMs(false, false));
     smoothedRoundTripMs += (sampleMs - smoothedRoundTripMs) / (smoothedRoundTripMs == 0 ? 1 : 4);
-    budget.onAnswered();
+    budget.onAnswered(wasLost);
     unansweredSinceMs = NEVER;
     timeoutMs = NEVER;
     hasTimedOut = false;

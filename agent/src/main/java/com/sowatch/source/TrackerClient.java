@@ -266,30 +266,33 @@ public final class TrackerClient {
    */
   private void repeatIfUrgent(TrackerLink link, long timeMs) {
     Purpose purpose = link.pendingExchange == null ? null : link.pendingExchange.purpose();
-    boolean isUrgent = isServer || purpose == Purpose.JOIN || purpose == Purpose.REPAIR;
+    boolean isUrgent = isServer || isBlocking(purpose);
     // After a recent loss, the first repetition has gone to the leader too.
     int sparseCount = link.search.hasAskedAlternate() ? 2 : 3;
-    int routineCount = link.schedule.isSparse() ? sparseCount : purpose == Purpose.REFRESH ? 3 : 1;
+    boolean isSparse = link.schedule.isSparse() || link.schedule.isRouteUnconfirmed();
+    int routineCount = isSparse ? sparseCount : purpose == Purpose.REFRESH ? 3 : 1;
     int attemptCount = isUrgent ? Integer.MAX_VALUE : routineCount;
-    if (link.schedule.isRepetitionUseful(attemptCount, timeMs)) {
+    if (link.schedule.isRepetitionUseful(attemptCount, link.isLossy(), timeMs)) {
       link.schedule.requestSend(timeMs);
     }
   }
 
-  /**
-   * Handles an authenticated reply. All but a timely one to a link's latest exchange are ignored.
-   */
+  private static boolean isBlocking(@Nullable Purpose purpose) {
+    return purpose == Purpose.JOIN || purpose == Purpose.REPAIR;
+  }
+
+  /** Handles an authenticated reply. Only a timely one to a link's latest exchange answers it. */
   public void onReply(Reply reply, long nowMs) {
     TrackerLink link = findLink(reply.shardId());
     Exchange exchange = link == null ? null : link.pendingExchange;
-    if (link == null
-        || exchange == null
-        || reply.incarnation() != incarnation
-        || reply.sequence() != exchange.sequence()) {
+    if (link == null || exchange == null || reply.incarnation() != incarnation) {
       return;
     }
-    if (nowMs - link.firstSentMs >= Timing.REPLY_TIMEOUT_MS) {
-      link.onLateReply(reply);
+    if (reply.sequence() != exchange.sequence()
+        || nowMs - link.firstSentMs >= Timing.REPLY_TIMEOUT_MS) {
+      if (reply.acknowledgement() != null) {
+        link.onUnusableAcknowledgement(reply.acknowledgement().stamp(), nowMs);
+      }
       return;
     }
     lastReplyMs = nowMs;
@@ -408,7 +411,7 @@ public final class TrackerClient {
       schedule.skipSend(nowMs);
       return;
     }
-    int replyTimeoutMs = schedule.getReplyTimeoutMs(exchange.purpose().isListRequest());
+    boolean isFirstAttempt = schedule.getUnansweredSinceMs() == SendSchedule.NEVER;
     schedule.onSent(random, nowMs);
     if (schedule.hasJustReturned(1) && !schedule.isSparse()) {
       link.search.startSweep();
@@ -416,9 +419,14 @@ public final class TrackerClient {
       // Starved trackers answer only for the shards that they lead, and this is the last attempt.
       link.search.endSweep();
     }
-    schedule.setTimeoutMs(
-        nowMs + replyTimeoutMs + (link.search.isElectionPossible() ? ELECTION_MS : 0));
     Endpoint target = link.search.selectTarget(directory, random);
+    Purpose purpose = exchange.purpose();
+    boolean isRoutine =
+        isFirstAttempt ? !isServer && purpose == Purpose.HEARTBEAT : link.search.isRetryingLeader();
+    int timeoutMs =
+        schedule.getReplyTimeoutMs(
+            isFirstAttempt && isBlocking(purpose), isRoutine && !link.isLossy());
+    schedule.setTimeoutMs(nowMs + timeoutMs + (link.search.isElectionPossible() ? ELECTION_MS : 0));
     // Trackers take a list request's retry for current loss, unless its echo is old.
     boolean isLossPast =
         isSource && schedule.hasJustReturned(1) && exchange.purpose().isListRequest();
@@ -445,7 +453,7 @@ public final class TrackerClient {
   }
 
   private Offer buildOffer(TrackerLink link, long nowMs) {
-    link.share.isResponsive &= !link.schedule.isUnreachable(nowMs);
+    link.share.isResponsive &= !link.isUnresponsive(nowMs);
     if (allocator.offerSlots(link.share, nowMs)) {
       link.reductionSequence = link.holdings.advanceSequence();
     }

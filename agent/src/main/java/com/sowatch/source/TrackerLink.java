@@ -30,7 +30,11 @@ public final class TrackerLink {
 
   private static final int MAX_OUTAGE_EVIDENCE = 64;
 
+  /** The longest wait for a silent leader after another replica has named it. */
+  private static final int MAX_LEADER_WAIT_MS = 1_000;
+
   private final int shardId;
+  private final SendBudget budget;
   final HoldingsLog holdings;
   final SlotAllocator.Share share;
   final LeaderSearch search;
@@ -71,6 +75,7 @@ public final class TrackerLink {
       RandomGenerator random,
       long nowMs) {
     shardId = route.shardId();
+    this.budget = budget;
     this.holdings = holdings;
     this.share = share;
     search = new LeaderSearch(route, budget.isServer(), random);
@@ -223,7 +228,6 @@ public final class TrackerLink {
     latestSequence = exchange == null ? latestSequence : exchange.sequence();
     firstSentMs = nowMs;
     isExchangeRequested = false;
-    search.onExchangeBegun();
   }
 
   /**
@@ -253,32 +257,66 @@ public final class TrackerLink {
       if (search.isLeaderOutdated()) {
         schedule.onLeaderChanged();
       }
-      schedule.onRedirected(search.followHint(), refusal.retryAfterMs(), nowMs);
+      boolean hasLeader = search.followHint();
+      schedule.onRedirected(hasLeader, refusal.retryAfterMs(), nowMs);
+      if (hasLeader && search.isLeaderSilent() && !isLossy()) {
+        awaitLeader(nowMs);
+      }
     }
   }
 
+  /** The leader is alive, so it is probably late, and another copy would only delay it further. */
+  private void awaitLeader(long nowMs) {
+    long ageMs = nowMs - firstSentMs;
+    long endAgeMs = ageMs + Math.min(3 * ageMs, MAX_LEADER_WAIT_MS);
+    // Replacing the exchange would invalidate a reply that can still be timely.
+    schedule.pause(
+        (int) (endAgeMs < MAX_EXCHANGE_AGE_MS ? endAgeMs : Timing.REPLY_TIMEOUT_MS), firstSentMs);
+  }
+
+  /** Returns whether a timeout more likely means a lost datagram than a late leader. */
+  boolean isLossy() {
+    return search.hasRecentLoss() || budget.isPathLossy();
+  }
+
   /**
-   * The reply is too late to use, but a new term still shows that an alternate has been elected.
+   * The acknowledgement is late or superseded. Its stamp is valid all the same, and keeps a source
+   * listed. A new term also shows that an alternate has been elected.
    */
-  void onLateReply(Reply reply) {
-    Acknowledgement acknowledgement = reply.acknowledgement();
-    if (acknowledgement != null && hasStamp() && acknowledgement.stamp().term() > stampTerm) {
+  void onUnusableAcknowledgement(Stamp stamp, long nowMs) {
+    if (hasStamp() && stamp.term() > stampTerm) {
       search.onAcknowledged(true);
+    } else if (stamp.term() == stampTerm && stamp.timeMs() > stampTimeMs) {
+      schedule.raiseRoundTrip(nowMs - schedule.getUnansweredSinceMs());
+    } else {
+      return;
     }
+    setStamp(stamp, nowMs);
+  }
+
+  /** Returns whether the shard has given no stamp, even a late one, for as long as one lasts. */
+  boolean isUnresponsive(long nowMs) {
+    return schedule.isUnreachable(nowMs) && nowMs - stampReceivedMs >= Timing.STAMP_VALIDITY_MS;
   }
 
   void onAnswered(Reply reply, long nowMs) {
     pendingExchange = null;
     outageEvidence = 0;
-    if (reply.acknowledgement() == null || !hasStamp()) {
+    boolean wasLost = search.isRetryingLeader() && schedule.isReplyPrompt(nowMs);
+    search.recordLoss(wasLost);
+    Acknowledgement acknowledgement = reply.acknowledgement();
+    if (acknowledgement == null || !hasStamp()) {
       search.onAnswered();
     } else {
       search.onAcknowledged(
-          reply.acknowledgement().stamp().term() > stampTerm
+          acknowledgement.stamp().term() > stampTerm
               || (search.isAwaitingAlternate()
                   && schedule.getUnansweredSinceMs() <= nowMs - Timing.REPLY_TIMEOUT_MS));
     }
-    schedule.onAnswered(firstSentMs, reply.paceMs(), nowMs);
+    schedule.onAnswered(firstSentMs, reply.paceMs(), wasLost, nowMs);
+    if (!wasLost && acknowledgement != null && acknowledgement.stamp().term() == stampTerm) {
+      schedule.raiseRoundTrip(nowMs - firstSentMs);
+    }
     if (isExchangeRequested) {
       schedule.requestSend(nowMs);
     }

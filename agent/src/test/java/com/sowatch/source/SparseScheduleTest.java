@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Hint;
-import com.sowatch.protocol.Refusal;
-import com.sowatch.protocol.RefusalReason;
-import com.sowatch.protocol.Reply;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,9 +35,7 @@ class SparseScheduleTest extends TrackerClientFixture {
 
   @Test
   void successorIsAskedAlsoAfterARecentLoss() {
-    runFor(intervalMs + 300);
-    deliverReply(createAcknowledgement(getLastExchange(), 0));
-    sent.clear();
+    loseOneDatagram();
 
     runFor(intervalMs + 1_000);
 
@@ -59,14 +54,15 @@ class SparseScheduleTest extends TrackerClientFixture {
   }
 
   @Test
-  void lostHeartbeatReachesTheLeaderThroughItsSuccessorWithinASecond() {
+  void lostHeartbeatReachesTheLeaderThroughItsSuccessorWithinTwoSeconds() {
     sent.clear();
-    runFor(intervalMs + 300);
+    runFor(intervalMs + 800);
 
-    var notLeader = new Refusal(RefusalReason.NOT_LEADER, 150);
-    deliverReply(Reply.refuse(getLastExchange(), notLeader, DIRECTORY.getRoute(0)));
+    confirmLeader();
+    runFor(1_000);
 
     assertThat(listTargetIndexes()).containsExactly(0, 1, 0);
+    assertThat(getLastExchange().sequence()).isEqualTo(sent.getFirst().exchange().sequence());
   }
 
   @Test

@@ -123,6 +123,27 @@ abstract class TrackerClientFixture {
     }
   }
 
+  /** The leader misses the due exchange, and answers the copy that follows its successor's hint. */
+  void loseOneDatagram() {
+    sent.clear();
+    runUntilSentCount(2);
+    confirmLeader();
+    runUntilSentCount(3);
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+    sent.clear();
+  }
+
+  void confirmLeader() {
+    var notLeader = new Refusal(RefusalReason.NOT_LEADER, 150);
+    deliverReply(Reply.refuse(getLastExchange(), notLeader, DIRECTORY.getRoute(0)));
+  }
+
+  void runUntilSentCount(int count) {
+    while (sent.size() < count) {
+      runFor(10);
+    }
+  }
+
   void deliverReply(Reply reply) {
     client.onReply(reply, nowMs);
     runFor(0);

@@ -45,7 +45,7 @@ class TrackerClientTest extends TrackerClientFixture {
 
     runWithHints(2_500, target -> target.equals(leader) ? null : leader);
 
-    assertThat(listTargetIndexes()).containsExactly(0, 1, 0, 0);
+    assertThat(listTargetIndexes()).containsExactly(0, 1, 0);
   }
 
   @Test
@@ -53,14 +53,10 @@ class TrackerClientTest extends TrackerClientFixture {
     registerLink();
     request = REPAIR;
     link.requestExchange(nowMs);
-    runFor(250);
-    var notLeader = new Refusal(RefusalReason.NOT_LEADER, 150);
-    deliverReply(Reply.refuse(getLastExchange(), notLeader, DIRECTORY.getRoute(0)));
-    deliverReply(createAcknowledgement(getLastExchange(), 0));
-    sent.clear();
+    loseOneDatagram();
 
     link.requestExchange(nowMs);
-    runFor(500);
+    runUntilSentCount(2);
 
     assertThat(sent).hasSize(2).extracting(Datagram::target).containsOnly(REPLICAS.getFirst());
     assertThat(sent)
@@ -313,7 +309,7 @@ class TrackerClientTest extends TrackerClientFixture {
 
     runWithHints(4_000, target -> target.equals(leader) ? null : leader);
 
-    assertThat(sent).hasSizeBetween(5, 9);
+    assertThat(listTargetIndexes()).containsExactly(0, 1, 0, 0);
   }
 
   @Test
