@@ -18,16 +18,20 @@ final class BusyMoveFilter {
   /** A former leader redirects each client once, and the new one needs samples of its load. */
   static final int SETTLING_MS = 20_000;
 
-  /** A hypervisor's steal often ends sooner, and a move costs every client an exchange. */
+  /**
+   * A hypervisor's steal often ends sooner, and a move costs every client an exchange. So an
+   * overload must last this long, unless it makes the thread refuse joins.
+   */
   static final int MIN_OVERLOAD_MS = 20_000;
 
-  /** A thread with this utilization paces its viewers, so its shard does not wait. */
-  private static final double URGENT_UTILIZATION = 1.1;
+  private static final double URGENT_UTILIZATION = 0.9;
 
   /** Trackers are sized for the loss of one zone in three. */
   private static final double MAX_SHARD_COUNT_OVER_MEAN = 1.5;
 
-  private final Map<Integer, Long> settledMsByNodeId = new HashMap<>();
+  private record Move(String groupId, long timeMs) {}
+
+  private final Map<Integer, Move> latestMovesByNodeId = new HashMap<>();
   private final Map<Integer, Long> overloadStartMsByNodeId = new HashMap<>();
 
   /** Call with every view, in order. */
@@ -40,8 +44,8 @@ final class BusyMoveFilter {
   void recordMove(ClusterView view, Map<Placement, Integer> move, long nowMs) {
     move.forEach((group, targetId) -> {
       if (isBusy(view, group)) {
-        settledMsByNodeId.put(view.findLeaderId(group), nowMs + SETTLING_MS);
-        settledMsByNodeId.put(targetId, nowMs + SETTLING_MS);
+        latestMovesByNodeId.put(view.findLeaderId(group), new Move(group.groupId(), nowMs));
+        latestMovesByNodeId.put(targetId, new Move(group.groupId(), nowMs));
       }
     });
   }
@@ -59,12 +63,20 @@ final class BusyMoveFilter {
       boolean isOptional = view.findEligibleLeaderIds(group).contains(view.findLeaderId(group));
       if (isOptional
           && isBusy(view, group)
-          && (nowMs < settledMsByNodeId.getOrDefault(targetId, nowMs)
+          && (isSettling(view, group, targetId, nowMs)
               || (!isSwap && !hasRoom(view, group, targetId, plannedMoves, nowMs)))) {
         return false;
       }
     }
     return true;
+  }
+
+  /** A shard that returns from an overload ends its former leader's redirects, so need not wait. */
+  private boolean isSettling(ClusterView view, Placement group, int targetId, long nowMs) {
+    Move latest = latestMovesByNodeId.get(targetId);
+    return latest != null
+        && nowMs < latest.timeMs + SETTLING_MS
+        && !(latest.groupId.equals(group.groupId()) && isOverloaded(view, group));
   }
 
   private boolean hasRoom(

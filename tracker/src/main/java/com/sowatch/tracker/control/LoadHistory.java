@@ -1,7 +1,6 @@
 package com.sowatch.tracker.control;
 
 import com.sowatch.core.runtime.ThreadLoad;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,18 +8,16 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.function.LongFunction;
 
-/**
- * Turns a node's samples into its {@link NodeLoad}. It retains the cost of an overload, because a
- * slow node looks idle once its shards have left, and would otherwise get them back at once.
- */
+/** Turns a node's samples into its {@link NodeLoad}. */
 final class LoadHistory {
   /** Of the window. They need not be consecutive, since pacing comes and goes. */
   static final int MIN_OVERLOADED_SAMPLE_COUNT = 5;
 
   static final double OVERLOAD_UTILIZATION = 0.8;
-  static final Duration MIN_RETENTION = Duration.ofMinutes(10);
 
   /** A process's first seconds as a leader run uncompiled code, and say nothing of its speed. */
   static final int COLD_SAMPLE_COUNT = 20;
@@ -36,26 +33,24 @@ final class LoadHistory {
    */
   private static final int RECENT_SAMPLE_COUNT = 3;
 
-  /** After an overload of all nodes, the others' windows still show it for up to this long. */
-  private static final int MIN_RECOVERY_MS = 1_000 * WINDOW_SAMPLE_COUNT;
-
-  private static final Duration MAX_RETENTION = Duration.ofHours(4);
   private static final double MEAN_COST_WEIGHT = 1.0 / 60;
 
   /** Below this many exchanges a second, wake-ups make up most of the cost. */
   private static final double MIN_BUSY_RATE = 2_000;
 
   private final Map<Integer, Deque<ThreadLoad>> windows = new HashMap<>();
-  private long retentionMs = MIN_RETENTION.toMillis();
-  private long overloadMs = Long.MIN_VALUE / 2;
-  private double overloadCost;
-  private double overloadRate;
+  private final OverloadMemory overloadMemory;
   private double meanCost;
   private int leaderSampleCount;
   private List<Set<Integer>> shardIds = List.of();
 
+  /** See {@link OverloadMemory#OverloadMemory}. */
+  LoadHistory(LongFunction<OptionalDouble> speeds) {
+    overloadMemory = new OverloadMemory(speeds);
+  }
+
   /** Call once a second, with one sample for each serving thread. */
-  NodeLoad addSamples(List<ThreadLoad> samples, long nowMs) {
+  NodeLoad addSamples(List<ThreadLoad> samples, boolean hasSpareProcessors, long nowMs) {
     List<Set<Integer>> newShardIds =
         samples.stream().map(sample -> sample.exchangesPerSecondByShardId().keySet()).toList();
     boolean isCold = leaderSampleCount <= COLD_SAMPLE_COUNT;
@@ -65,6 +60,7 @@ final class LoadHistory {
     }
     if (isCold || !newShardIds.equals(shardIds)) {
       shardIds = newShardIds;
+      overloadMemory.recordShardChange(nowMs);
       windows.clear(); // Threads share the node's processors and packet limit.
     }
     List<ThreadLoad> means = new ArrayList<>();
@@ -89,40 +85,32 @@ final class LoadHistory {
         overloadedIndexes.add(index);
       }
     }
-    updateOverload(new NodeLoad(means, overloadedIndexes, 0, 0, false), nowMs);
+    double overloadCost =
+        overloadMemory.updateCost(
+            new NodeLoad(means, overloadedIndexes, 0, 0, false, hasSpareProcessors),
+            samples.stream().anyMatch(sample -> sample.utilization() >= OVERLOAD_UTILIZATION),
+            nowMs);
+    // The mean of a node that leads nothing would stay that of its overload.
+    meanCost = overloadCost > 0 && !isLeading ? Math.min(meanCost, overloadCost) : meanCost;
     if (!isCold) {
       updateMeanCost(samples);
     }
     boolean isSettling = isLeading && leaderSampleCount <= SETTLING_SAMPLE_COUNT;
-    return new NodeLoad(means, overloadedIndexes, overloadCost, meanCost, isSettling);
+    return new NodeLoad(
+        means, overloadedIndexes, overloadCost, meanCost, isSettling, hasSpareProcessors);
   }
 
   private void updateMeanCost(List<ThreadLoad> samples) {
     double rate = samples.stream().mapToDouble(NodeLoad::sumRates).sum();
     if (rate >= MIN_BUSY_RATE) {
-      double cost = samples.stream().mapToDouble(ThreadLoad::utilization).sum() / rate;
+      // A thread without a shard reports the use of the node's packet limit, which is no cost.
+      double cost =
+          samples.stream()
+                  .filter(sample -> NodeLoad.sumRates(sample) > 0)
+                  .mapToDouble(ThreadLoad::utilization)
+                  .sum()
+              / rate;
       meanCost = meanCost == 0 ? cost : meanCost + MEAN_COST_WEIGHT * (cost - meanCost);
-    }
-  }
-
-  private void updateOverload(NodeLoad load, long nowMs) {
-    long ageMs = nowMs - overloadMs;
-    if (!load.overloadedIndexes().isEmpty()) {
-      if (overloadCost == 0) {
-        // An overload that returns with the shards makes the next attempt wait twice as long.
-        retentionMs =
-            ageMs >= retentionMs && ageMs < 2 * retentionMs
-                ? Math.min(2 * retentionMs, MAX_RETENTION.toMillis())
-                : MIN_RETENTION.toMillis();
-      }
-      overloadMs = nowMs;
-      overloadCost = NodeLoad.computeCost(load.findBusiestThread());
-      overloadRate = load.sumRates();
-    } else if (ageMs >= retentionMs
-        || (ageMs >= MIN_RECOVERY_MS
-            && load.sumRates() >= overloadRate
-            && load.findBusiestThread().utilization() <= LoadPlanner.SAFE_UTILIZATION)) {
-      overloadCost = 0;
     }
   }
 

@@ -17,26 +17,28 @@ final class LoadPlanner {
   private static final double MIN_GAIN = 0.2;
   private static final double COST_TOLERANCE = 0.1;
 
-  /** Joins above this share of the exchanges are a crowd, whose cost would move with the shard. */
-  private static final double MAX_JOIN_SHARE = 0.08;
+  /** A join costs at most this many further exchanges, and that cost moves with its shard. */
+  private static final double JOIN_WEIGHT = 8;
 
   private LoadPlanner() {}
 
   /** Returns one transfer, to the least busy node that is clearly better, or an empty map. */
   static Map<Placement, Integer> planTransfer(ClusterView view) {
     List<Map.Entry<Placement, Integer>> transfers = new ArrayList<>();
-    for (Map.Entry<Integer, NodeReport.LedShard> each : view.findLedShards().entrySet()) {
-      int shardId = each.getKey();
+    Map<Integer, NodeReport.LedShard> shards = view.findLedShards();
+    for (int shardId : shards.keySet()) {
       Placement group = view.layout().groups().get(shardId);
       NodeLoad source = view.getLoad(view.findLeaderId(group));
-      if (!source.isOverloaded(shardId) || hasCrowd(each.getValue(), source.getRate(shardId))) {
+      if (!source.isOverloaded(shardId)) {
         continue;
       }
       // A move into another overload would cost every client an exchange, and end no pace.
       double maxUtilization = Math.min(1, source.getThread(shardId).utilization() - MIN_GAIN);
-      double rate = source.getDemand(shardId);
+      double joinFactor = computeJoinFactor(view, shards, shardId);
       view.findEligibleLeaderIds(group).stream()
-          .filter(id -> predictUtilization(view, id, shardId, rate) <= maxUtilization)
+          .filter(id -> id != view.findLeaderId(group))
+          .filter(id -> predictThreadUtilization(view, group, id, joinFactor) <= maxUtilization)
+          .filter(id -> predictSharedUtilization(view, group, id) <= maxUtilization)
           .forEach(id -> transfers.add(Map.entry(group, id)));
     }
     Comparator<Map.Entry<Placement, Integer>> byTargetRate =
@@ -48,10 +50,6 @@ final class LoadPlanner {
         .orElse(Map.of());
   }
 
-  static boolean hasCrowd(NodeReport.LedShard shard, double exchangesPerSecond) {
-    return shard.load().joinsPerSecond() > MAX_JOIN_SHARE * exchangesPerSecond;
-  }
-
   /**
    * Returns whether a shard's thread on {@code targetId} would be within {@code maxUtilization}, or
    * about as loaded as it is now.
@@ -60,14 +58,10 @@ final class LoadPlanner {
       ClusterView view, Placement group, int targetId, double maxUtilization) {
     int leaderId = view.findLeaderId(group);
     int shardId = view.layout().groups().indexOf(group);
-    NodeLoad source = view.getLoad(leaderId);
-    NodeLoad target = view.getLoad(targetId);
-    ThreadLoad sourceThread = source.getThread(shardId);
-    double cost =
-        target.overloadCost() > 0 ? target.overloadCost() : NodeLoad.computeCost(sourceThread);
+    double utilization = view.getLoad(leaderId).getThread(shardId).utilization();
     return targetId == leaderId
-        || target.getThread(shardId).utilization() + source.getDemand(shardId) * cost
-            <= Math.max(maxUtilization, sourceThread.utilization() + MIN_GAIN / 2);
+        || predictThreadUtilization(view, group, targetId, 1)
+            <= Math.max(maxUtilization, utilization + MIN_GAIN / 2);
   }
 
   /** Returns each node's cost of an exchange over the median's, ignoring small differences. */
@@ -91,19 +85,43 @@ final class LoadPlanner {
     return costs.length == 0 ? 0 : costs[(costs.length - 1) / 2];
   }
 
-  /** The target's limit may be that of one thread or of the whole node, so the worse one counts. */
-  private static double predictUtilization(
-      ClusterView view, int targetId, int shardId, double rate) {
+  /** Returns how much more the shard's exchanges cost than the median shard's, for their joins. */
+  private static double computeJoinFactor(
+      ClusterView view, Map<Integer, NodeReport.LedShard> shards, int shardId) {
+    Map<Integer, Double> weights = new HashMap<>();
+    shards.forEach((id, shard) -> {
+      double rate = Math.max(1, view.getDemand(view.layout().groups().get(id)));
+      weights.put(id, 1 + JOIN_WEIGHT * shard.load().joinsPerSecond() / rate);
+    });
+    double medianWeight = weights.values().stream().sorted().toList().get((weights.size() - 1) / 2);
+    return Math.max(1, weights.getOrDefault(shardId, 1.0) / medianWeight);
+  }
+
+  /** Returns the share of a thread of {@code targetId} that its shards and {@code group} need. */
+  private static double predictThreadUtilization(
+      ClusterView view, Placement group, int targetId, double joinFactor) {
+    int shardId = view.layout().groups().indexOf(group);
     NodeLoad target = view.getLoad(targetId);
-    ThreadLoad busiest = target.findBusiestThread();
-    double nodeRate = target.sumRates();
-    // An idle node has no measured cost. Taking it for 0 would pass a busy shard from node to node.
+    ThreadLoad thread = target.getThread(shardId);
+    double demand = view.getDemand(group);
+    // Wake-ups make up most of a nearly idle node's cost, so it counts as a typical one.
     double cost =
-        Math.max(
-            target.overloadCost(),
-            nodeRate == 0 ? computeMedianCost(view) : NodeLoad.computeCost(busiest));
-    return Math.max(
-        target.getThread(shardId).utilization() + rate * cost,
-        nodeRate == 0 ? 0 : busiest.utilization() * (nodeRate + rate) / nodeRate);
+        hasComparableLoad(target, demand)
+            ? target.computeCurrentCost()
+            : Math.min(
+                computeMedianCost(view),
+                view.getLoad(view.findLeaderId(group)).computeCurrentCost());
+    return (NodeLoad.sumRates(thread) > 0 ? thread.utilization() : 0)
+        + demand * joinFactor * Math.max(cost, target.overloadCost());
+  }
+
+  private static double predictSharedUtilization(ClusterView view, Placement group, int targetId) {
+    NodeLoad target = view.getLoad(targetId);
+    double rate = target.sumRates();
+    return rate == 0 ? 0 : target.getSharedUtilization() * (rate + view.getDemand(group)) / rate;
+  }
+
+  private static boolean hasComparableLoad(NodeLoad node, double demand) {
+    return node.sumRates() >= Math.max(NodeLoad.MIN_BUSY_RATE, demand / 2);
   }
 }

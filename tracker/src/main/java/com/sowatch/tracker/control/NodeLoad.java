@@ -11,23 +11,28 @@ import java.util.Objects;
  *
  * @param threads the mean load of each serving thread
  * @param overloadedIndexes the threads that were overloaded for much of that time
- * @param overloadCost the cost in the node's last overload; 0 if that is no longer relevant
+ * @param overloadCost see {@link OverloadMemory}; or 0
  * @param meanCost over all threads and about the last minute in which the node was busy; or 0
  * @param isSettling whether the process leads, but has led too briefly to have its full capacity
+ * @param hasSpareProcessors whether its serving threads do not compete for processors
  */
 public record NodeLoad(
     List<ThreadLoad> threads,
     List<Integer> overloadedIndexes,
     double overloadCost,
     double meanCost,
-    Boolean isSettling) {
-  static final NodeLoad IDLE = new NodeLoad(List.of(ThreadLoad.IDLE), List.of(), 0, 0, false);
+    Boolean isSettling,
+    Boolean hasSpareProcessors) {
+  static final NodeLoad IDLE =
+      new NodeLoad(List.of(ThreadLoad.IDLE), List.of(), 0, 0, false, false);
 
-  private static final double MIN_BUSY_RATE = 250;
+  static final double MIN_BUSY_RATE = 250;
   private static final double MIN_BUSY_UTILIZATION = 0.2;
 
   public NodeLoad {
     isSettling = Objects.requireNonNullElse(isSettling, false); // dc6fd203 does not send it.
+    hasSpareProcessors =
+        Objects.requireNonNullElse(hasSpareProcessors, false); // Nor 92c502a9 this.
   }
 
   static double sumRates(ThreadLoad thread) {
@@ -35,7 +40,7 @@ public record NodeLoad(
   }
 
   /** Returns 0 for a thread without exchanges. A utilization above 1 is demand that it paces. */
-  static double computeCost(ThreadLoad thread) {
+  private static double computeCost(ThreadLoad thread) {
     double rate = sumRates(thread);
     return rate == 0 ? 0 : Math.min(1, thread.utilization()) / rate;
   }
@@ -46,6 +51,22 @@ public record NodeLoad(
 
   ThreadLoad findBusiestThread() {
     return threads.stream().max(Comparator.comparingDouble(ThreadLoad::utilization)).orElseThrow();
+  }
+
+  /** Returns the use of what all threads share. Each reports at least that of the packet limit. */
+  double getSharedUtilization() {
+    return hasSpareProcessors
+        ? threads.stream().mapToDouble(ThreadLoad::utilization).min().orElseThrow()
+        : findBusiestThread().utilization();
+  }
+
+  /** Returns the cost of the busiest thread that leads a shard, or 0. */
+  double computeCurrentCost() {
+    return threads.stream()
+        .filter(thread -> sumRates(thread) > 0)
+        .max(Comparator.comparingDouble(ThreadLoad::utilization))
+        .map(NodeLoad::computeCost)
+        .orElse(0.0);
   }
 
   boolean isOverloaded(int shardId) {

@@ -11,7 +11,9 @@ import com.sowatch.replication.ReplicationHost;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.control.IsolationDetector.ClientContact;
 import com.sowatch.tracker.jit.WarmUpPhase;
+import com.sowatch.tracker.linux.SpeedProbe;
 import com.sowatch.tracker.shard.DataPlane;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -39,7 +41,8 @@ final class NodeReporter {
   private final DiskProbe diskProbe;
   private final LinkProbe linkProbe;
   private final ClockProbe clockProbe;
-  private final LoadHistory loadHistory = new LoadHistory();
+  private final LoadHistory loadHistory =
+      new LoadHistory(new SpeedProbe(Path.of("/proc"))::measureSpeed);
   private final IsolationDetector isolationDetector = new IsolationDetector();
   private final StaleCopyDetector staleCopyDetector = new StaleCopyDetector();
   private final LateShardDetector lateShardDetector = new LateShardDetector();
@@ -132,7 +135,8 @@ final class NodeReporter {
   void sampleShards() throws InterruptedException {
     long sampleMs = MonotonicClock.readMs();
     List<ThreadLoad> threads = dataPlane.getLoads();
-    load = loadHistory.addSamples(threads, sampleMs);
+    boolean hasSpareProcessors = Runtime.getRuntime().availableProcessors() >= threads.size();
+    load = loadHistory.addSamples(threads, hasSpareProcessors, sampleMs);
     // Read first, so that a shard that leaves meanwhile does not count as led and timely.
     List<Integer> lateIds = dataPlane.getLateShardIds();
     List<Integer> ledIds = List.copyOf(dataPlane.getLedShardIds());

@@ -22,8 +22,13 @@ final class TransferPacer {
   /** An overloaded thread waits only until the failover's own burst of work is over. */
   static final int OVERLOAD_STABLE_PERIOD_MS = 8_000;
 
-  /** Most of a crowd waits unseen at the account service, and takes any capacity that is left. */
+  /**
+   * Most of a crowd that has saturated a node waits unseen, and takes any capacity that is left.
+   */
   static final int CROWD_MEMORY_MS = 60_000;
+
+  /** Joins above this share of the exchanges are a crowd. */
+  private static final double MAX_JOIN_SHARE = 0.08;
 
   /** A swap only prepares for a later failure, so it waits this long after any node's overload. */
   static final int SWAP_DELAY_MS = 120_000;
@@ -67,8 +72,9 @@ final class TransferPacer {
         .forEach((shardId, shard) -> {
           int leaderId = leaderIds.get(shardId);
           double rate = view.getLoad(leaderId).getRate(shardId);
-          // A new leader has no rate yet.
-          if (rate > 0 && LoadPlanner.hasCrowd(shard, rate)) {
+          if (view.getLoad(leaderId).isSaturated()
+              && rate > 0
+              && shard.load().joinsPerSecond() > MAX_JOIN_SHARE * rate) {
             crowdEndMsByNodeId.put(leaderId, nowMs + CROWD_MEMORY_MS);
           }
         });

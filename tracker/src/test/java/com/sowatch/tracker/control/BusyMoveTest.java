@@ -133,6 +133,11 @@ class BusyMoveTest extends ModelCluster {
     }
     boolean isSlow = utilization >= LoadHistory.OVERLOAD_UTILIZATION;
     return new NodeLoad(
-        threads, overloadedIndexes, isSlow ? Math.min(1, utilization) / shardRate : 0, 0, false);
+        threads,
+        overloadedIndexes,
+        isSlow ? Math.min(1, utilization) / shardRate : 0,
+        0,
+        false,
+        false);
   }
 }

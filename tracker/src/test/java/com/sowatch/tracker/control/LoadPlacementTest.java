@@ -2,33 +2,17 @@ package com.sowatch.tracker.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.core.runtime.ThreadLoad;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Closes the loop from the nodes' samples over the planners and the pacer back to the load. */
-class LoadPlacementTest extends ModelCluster {
-  private static final int THREAD_COUNT = 7;
-  private static final double RATE = 20_000;
-
-  private final Map<Integer, LoadHistory> histories = new HashMap<>();
-  private final Map<Integer, Double> slowdowns = new HashMap<>();
-  private final Random noise = new Random(1);
-  private final Map<Integer, Double> shardSizes = new HashMap<>();
-  private final Map<Integer, Double> burstFactors = new HashMap<>();
-  private double shardUtilization = 0.3;
-  private double maxUtilization;
-  private int nowSeconds;
-
+class LoadPlacementTest extends LoadedModelCluster {
   @Test
   void slowNodeLosesItsShardsAndIsRetriedAtGrowingIntervals() {
     startCluster(3, 6);
@@ -174,7 +158,7 @@ class LoadPlacementTest extends ModelCluster {
   @Test
   void leavingNodeAlsoHandsOverToANodeWhoseOverloadHasEnded() {
     startCluster(3, 6);
-    joinsPerSecond = RATE;
+    startCrowd(2, RATE);
     burstFactors.put(2, 1.2);
     slowdowns.put(2, 3.0);
     runCluster(15);
@@ -258,11 +242,11 @@ class LoadPlacementTest extends ModelCluster {
   @Test
   void pastBurstExcludesNoNodeFromTheSuccessors() {
     startCluster(3, 6);
-    joinsPerSecond = RATE;
+    startCrowd(1, RATE);
     burstFactors.put(1, 3.0);
     runCluster(15);
     burstFactors.clear();
-    joinsPerSecond = 0;
+    joinRatesByShardId.clear();
     runCluster(30);
 
     assertThat(Collections.frequency(createView().planSuccessors(), 1)).isEqualTo(2);
@@ -400,11 +384,13 @@ class LoadPlacementTest extends ModelCluster {
   }
 
   @Test
-  void nodeTakesNoLoadForAMinuteAfterItsCrowd() {
+  void nodeTakesNoLoadForAMinuteAfterACrowdHasSaturatedIt() {
     startCluster(3, 6);
     joinsPerSecond = 0.1 * RATE;
-    runCluster(5);
+    shardUtilization = 0.9;
+    runCluster(4);
     joinsPerSecond = 0;
+    shardUtilization = 0.3;
     slowdowns.put(1, 3.0);
 
     assertThat(runCluster(TransferPacer.CROWD_MEMORY_MS / 1_000 - 1)).isEmpty();
@@ -412,10 +398,10 @@ class LoadPlacementTest extends ModelCluster {
   }
 
   @Test
-  void crowdOfJoinsMovesNothing() {
+  void overloadThatTheJoinsOfItsOwnShardsExplainMovesNothing() {
     startCluster(3, 6);
     slowdowns.put(1, 3.0);
-    joinsPerSecond = 0.1 * RATE;
+    startCrowd(1, 0.25 * RATE);
 
     assertThat(runCluster(60)).isEmpty();
   }
@@ -430,10 +416,11 @@ class LoadPlacementTest extends ModelCluster {
     assertThat(runCluster(2)).hasSize(1);
   }
 
-  private void startCluster(int nodeCount, int shardCount) {
-    foundCluster(nodeCount, shardCount);
-    runCluster(120);
-    assertThat(createView().isBalanced()).isTrue();
+  private void startCrowd(int nodeId, double joinRate) {
+    List<Integer> shardLeaderIds = createView().findShardLeaderIds();
+    IntStream.range(0, shardLeaderIds.size())
+        .filter(shardId -> shardLeaderIds.get(shardId) == nodeId)
+        .forEach(shardId -> joinRatesByShardId.put(shardId, joinRate));
   }
 
   private void startRestartedNodeWithOneShard() {
@@ -455,46 +442,5 @@ class LoadPlacementTest extends ModelCluster {
     shardSizes.put(0, 2.0);
     startCluster(3, 3);
     return createView().findShardLeaderIds().getFirst();
-  }
-
-  /** Returns the shards that moved. */
-  private List<Placement> runCluster(int durationSeconds) {
-    List<Placement> movedGroups = new ArrayList<>();
-    for (int step = 0; step < durationSeconds; step++) {
-      long nowMs = 1_000L * nowSeconds++;
-      List<Integer> shardLeaderIds = createView().findShardLeaderIds();
-      maxUtilization = 0;
-      for (int nodeId : layout.getMemberIds()) {
-        List<ThreadLoad> samples =
-            IntStream.range(0, THREAD_COUNT)
-                .mapToObj(index -> sampleThread(nodeId, index, shardLeaderIds))
-                .toList();
-        loads.put(
-            nodeId,
-            histories.computeIfAbsent(nodeId, _ -> new LoadHistory()).addSamples(samples, nowMs));
-      }
-      movedGroups.addAll(runPacer(nowMs).keySet());
-    }
-    return movedGroups;
-  }
-
-  private ThreadLoad sampleThread(int nodeId, int threadIndex, List<Integer> shardLeaderIds) {
-    Map<Integer, Double> rates = new HashMap<>();
-    double totalSize = 0;
-    for (int shardId = threadIndex; shardId < shardLeaderIds.size(); shardId += THREAD_COUNT) {
-      if (shardLeaderIds.get(shardId) == nodeId) {
-        double size =
-            shardSizes.getOrDefault(shardId, 1.0) * burstFactors.getOrDefault(nodeId, 1.0);
-        rates.put(shardId, size * RATE * noise.nextDouble(0.95, 1.05));
-        totalSize += size;
-      }
-    }
-    double utilization =
-        totalSize
-            * shardUtilization
-            * slowdowns.getOrDefault(nodeId, 1.0)
-            * noise.nextDouble(0.95, 1.05);
-    maxUtilization = Math.max(maxUtilization, utilization);
-    return new ThreadLoad(utilization, rates);
   }
 }

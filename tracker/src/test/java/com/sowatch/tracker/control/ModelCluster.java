@@ -44,6 +44,7 @@ abstract class ModelCluster {
   final Set<Integer> wrongClockIds = new HashSet<>();
   final Set<Integer> warmingUpIds = new HashSet<>();
   final Map<Integer, String> recoveringGroupIds = new HashMap<>();
+  final Map<Integer, Double> joinRatesByShardId = new HashMap<>();
   double joinsPerSecond;
   boolean hasSamples = true;
   int portCount = 1;
@@ -128,7 +129,8 @@ abstract class ModelCluster {
               hasSamples ? createSamples() : List.of(),
               loads.getOrDefault(
                   node.id(),
-                  new NodeLoad(List.of(new ThreadLoad(0, exchangeRates)), List.of(), 0, 0, false)),
+                  new NodeLoad(
+                      List.of(new ThreadLoad(0, exchangeRates)), List.of(), 0, 0, false, false)),
               clientContacts.getOrDefault(node.id(), IsolationDetector.ClientContact.UNKNOWN),
               failedDiskIds.contains(node.id()),
               staleCopyIds.contains(node.id()),
@@ -172,7 +174,11 @@ abstract class ModelCluster {
     return IntStream.range(0, layout.getShards().size())
         .mapToObj(shardId ->
             new NodeReport.LedShard(
-                new ShardLoad(shardId, 0, joinsPerSecond, List.of()),
+                new ShardLoad(
+                    shardId,
+                    0,
+                    joinRatesByShardId.getOrDefault(shardId, joinsPerSecond),
+                    List.of()),
                 new ShardStatistics(
                     10_000, 0, 0, 1, loggedShardCounts.getOrDefault(shardId, 0), Map.of())))
         .toList();
