@@ -41,12 +41,16 @@ public final class TrackerCodec {
   private final SessionKeyDeriver deriver;
 
   public TrackerCodec(KeyRing keyRing) {
-    this(keyRing, NonceSequence.startAtRandom());
+    this(keyRing, AesGcm.createPortable());
   }
 
-  TrackerCodec(KeyRing keyRing, NonceSequence nonces) {
+  public TrackerCodec(KeyRing keyRing, AesGcm aesGcm) {
+    this(keyRing, aesGcm, NonceSequence.startAtRandom());
+  }
+
+  TrackerCodec(KeyRing keyRing, AesGcm aesGcm, NonceSequence nonces) {
     deriver = keyRing.createDeriver();
-    cipher = new DatagramCipher(nonces);
+    cipher = new DatagramCipher(aesGcm, nonces);
   }
 
   /**

@@ -3,6 +3,7 @@ package com.sowatch.tracker.shard;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.wire.GatewayTrailer;
 import com.sowatch.protocol.wire.TrackerCodec;
+import com.sowatch.tracker.linux.NettleAesGcm;
 
 /** The ciphers of one thread, for its tracker's current key ring. Not thread-safe. */
 final class ThreadKeys {
@@ -15,7 +16,7 @@ final class ThreadKeys {
   ThreadKeys(NodeState node) {
     this.node = node;
     keyRing = node.keyRing;
-    codec = new TrackerCodec(keyRing);
+    codec = new TrackerCodec(keyRing, NettleAesGcm.createFastestCipher());
     trailers = new GatewayTrailer.Reader(keyRing);
     grants = new GrantChecker(keyRing);
   }
@@ -25,7 +26,7 @@ final class ThreadKeys {
   void refreshKeyRing() {
     if (keyRing != node.keyRing) {
       keyRing = node.keyRing;
-      codec = new TrackerCodec(keyRing);
+      codec = new TrackerCodec(keyRing, NettleAesGcm.createFastestCipher());
       trailers = new GatewayTrailer.Reader(keyRing);
       grants = new GrantChecker(keyRing);
     }
