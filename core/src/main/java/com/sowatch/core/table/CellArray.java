@@ -43,6 +43,15 @@ final class CellArray {
     return (long) LONGS.get(getPage(cell), getOffset(cell));
   }
 
+  /** {@code cell} may be beyond the last one. */
+  boolean hasKey(int cell, long key) {
+    return cell < size && getKey(cell) == key;
+  }
+
+  void addPrefetch(int cell, CellPrefetcher prefetcher) {
+    prefetcher.addCell(getPage(cell), getOffset(cell), cellBytes);
+  }
+
   /** Returns the new last cell, whose value is undefined. */
   int addCell(long key) {
     if (size == pageCount << PAGE_BITS) {

@@ -42,13 +42,17 @@ final class RecordStore {
     return index.guessLocation(key);
   }
 
-  /** Brings the cell at {@code location} into the cache. */
-  long touchCell(long location) {
-    return location == HashIndex.ABSENT ? 0 : getCells(location).getKey(getCell(location));
+  void addPrefetch(long location, CellPrefetcher prefetcher) {
+    if (location != HashIndex.ABSENT) {
+      getCells(location).addPrefetch(getCell(location), prefetcher);
+    }
   }
 
-  /** Stores the next {@code length} bytes of {@code input}. */
-  void putValue(long key, ByteBuffer input, int length) {
+  /**
+   * Stores the next {@code length} bytes of {@code input}. {@code guessedLocation} is any earlier
+   * result of {@link #guessLocation}, and saves the lookup if it is right.
+   */
+  void putValue(long key, long guessedLocation, ByteBuffer input, int length) {
     if (length > MAX_CELL_VALUE_BYTES) {
       byte[] value = largeValuesByKey.get(key);
       if (value == null || value.length != length) {
@@ -58,10 +62,9 @@ final class RecordStore {
       input.get(value);
       return;
     }
-    long location = index.findLocation(key);
-    if (getLength(location) != length) {
-      removeValue(key);
-      location = addCell(key, length);
+    long location = guessedLocation;
+    if (getLength(location) != length || !getCells(location).hasKey(getCell(location), key)) {
+      location = moveToNewCell(key, length);
     }
     CellArray cells = getCells(location);
     input.get(cells.getPage(getCell(location)), cells.getValueOffset(getCell(location)), length);
@@ -79,7 +82,11 @@ final class RecordStore {
   }
 
   void removeValue(long key) {
-    long location = index.removeKey(key);
+    releaseValue(key, index.removeKey(key));
+  }
+
+  /** Frees what {@code key} had at {@code location}, to which the index no longer leads. */
+  private void releaseValue(long key, long location) {
     if (location == HashIndex.ABSENT) {
       byte[] value = largeValuesByKey.remove(key);
       valueBytes -= value == null ? 0 : value.length;
@@ -116,7 +123,8 @@ final class RecordStore {
     }
   }
 
-  private long addCell(long key, int length) {
+  /** Gives {@code key} a cell for {@code length} bytes in place of any value. */
+  private long moveToNewCell(long key, int length) {
     CellArray cells = cellsByLength[length];
     if (cells == null) {
       cells = new CellArray(length);
@@ -124,9 +132,11 @@ final class RecordStore {
     }
     int cell = Objects.checkIndex(cells.addCell(key), 1 << CELL_BITS);
     long location = (length + 1L) << CELL_BITS | cell;
-    index.putLocation(key, location);
+    long previous = index.putLocation(key, location);
     valueBytes += length;
-    return location;
+    releaseValue(key, previous);
+    // In one array, the release has moved the new cell, which was the last.
+    return getLength(previous) == length ? previous : location;
   }
 
   private byte[] copyCellValue(long key) {

@@ -49,6 +49,7 @@ public final class ShardTable {
   private final int[] prefetchKinds = new int[PREFETCH_COUNT];
   private final long[] prefetchKeys = new long[PREFETCH_COUNT];
   private final long[] prefetchLocations = new long[PREFETCH_COUNT];
+  private final CellPrefetcher cellPrefetcher = new CellPrefetcher(PREFETCH_COUNT);
   private RecordStore[] storesByKind = createStores();
 
   /** Stored so that the compiler keeps the reads of {@link #prefetchRecords}. */
@@ -68,8 +69,9 @@ public final class ShardTable {
           "shard record format version " + version + " is unknown; expected " + FORMAT_VERSION);
     }
     while (records.hasRemaining()) {
-      for (int count = prefetchRecords(records); count > 0; count--) {
-        applyRecord(records);
+      int count = prefetchRecords(records);
+      for (int i = 0; i < count; i++) {
+        applyRecord(records, prefetchLocations[i]);
       }
     }
   }
@@ -94,13 +96,13 @@ public final class ShardTable {
       prefetchLocations[i] = storesByKind[prefetchKinds[i]].guessLocation(prefetchKeys[i]);
     }
     for (int i = 0; i < count; i++) {
-      sum += storesByKind[prefetchKinds[i]].touchCell(prefetchLocations[i]);
+      storesByKind[prefetchKinds[i]].addPrefetch(prefetchLocations[i], cellPrefetcher);
     }
-    checksum = sum;
+    checksum = sum + cellPrefetcher.touchCells();
     return count;
   }
 
-  private void applyRecord(ByteBuffer records) {
+  private void applyRecord(ByteBuffer records, long guessedLocation) {
     int kind = records.get();
     RecordStore store = storesByKind[kind & ~PATCH_FLAG];
     long key = records.getLong();
@@ -108,7 +110,7 @@ public final class ShardTable {
     if (length == DELETED) {
       store.removeValue(key);
     } else if ((kind & PATCH_FLAG) == 0) {
-      store.putValue(key, records, length);
+      store.putValue(key, guessedLocation, records, length);
     } else {
       for (int end = records.position() + length; records.position() < end; ) {
         store.patchValue(key, records.getInt(), records, records.getInt());

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardTableTest {
   @Test
@@ -18,14 +20,16 @@ class ShardTableTest {
         .hasMessageContaining("format version 9 is unknown");
   }
 
-  @Test
-  void snapshotHasTheEffectOfEveryPutPatchAndDeletion() {
+  /** With few lengths, a prefetched location often holds another key when its record is applied. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 100})
+  void snapshotHasTheEffectOfEveryPutPatchAndDeletion(int lengthCount) {
     RecordWriter writer = new RecordWriter();
     Map<Long, ByteBuffer> expected = new HashMap<>();
     RandomGenerator random = new SplittableRandom(1);
     for (int i = 0; i < 5_000; i++) {
       long key = random.nextLong(-50, 50);
-      byte[] bytes = new byte[random.nextInt(100)];
+      byte[] bytes = new byte[random.nextInt(lengthCount)];
       random.nextBytes(bytes);
       ByteBuffer stored = expected.get(key);
       if (random.nextInt(3) == 0) {
