@@ -216,10 +216,15 @@ public final class TrackerLink {
     return !hasStamp() && schedule.getUnansweredSinceMs() == SendSchedule.NEVER;
   }
 
-  /** Returns the pending exchange if the due datagram repeats it. */
+  /**
+   * Returns the pending exchange if the due datagram repeats it. A new leader would take an old
+   * clock reading for the source's offset, and misplace the windows of its leases.
+   */
   @Nullable Exchange findRetransmission(long nowMs) {
-    return !isExchangeRequested && nowMs - firstSentMs < MAX_EXCHANGE_AGE_MS
-        ? pendingExchange
+    return pendingExchange != null
+            && !isExchangeRequested
+            && nowMs - firstSentMs < MAX_EXCHANGE_AGE_MS
+        ? pendingExchange.withClock(nowMs)
         : null;
   }
 

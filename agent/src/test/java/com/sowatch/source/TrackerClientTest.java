@@ -35,7 +35,9 @@ class TrackerClientTest extends TrackerClientFixture {
     runFor(INTERVAL_MS);
 
     assertThat(listTargetIndexes()).containsExactly(0, 1, 0);
-    assertThat(getLastExchange()).isEqualTo(sent.getFirst().exchange().withRetry(true));
+    assertThat(getLastExchange())
+        .as("the same exchange, with the time of the retransmission")
+        .isEqualTo(sent.getFirst().exchange().withClock(800).withRetry(true));
   }
 
   @Test

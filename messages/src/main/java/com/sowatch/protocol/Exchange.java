@@ -114,26 +114,35 @@ public record Exchange(
   public Exchange withCapabilities(int newCapabilities) {
     return newCapabilities == capabilities
         ? this
-        : copy(isRetry, connectivity, wakeShardId, isCopier, newCapabilities);
+        : copy(offer, isRetry, connectivity, wakeShardId, isCopier, newCapabilities);
   }
 
   public Exchange withRetry(boolean newIsRetry) {
     return newIsRetry == isRetry
         ? this
-        : copy(newIsRetry, connectivity, wakeShardId, isCopier, capabilities);
+        : copy(offer, newIsRetry, connectivity, wakeShardId, isCopier, capabilities);
   }
 
   public Exchange withConnectivity(@Nullable Connectivity newConnectivity) {
-    return copy(isRetry, newConnectivity, wakeShardId, isCopier, capabilities);
+    return copy(offer, isRetry, newConnectivity, wakeShardId, isCopier, capabilities);
   }
 
   public Exchange withCacheRole(@Nullable Integer newWakeShardId, boolean newIsCopier) {
     return Objects.equals(newWakeShardId, wakeShardId) && newIsCopier == isCopier
         ? this
-        : copy(isRetry, connectivity, newWakeShardId, newIsCopier, capabilities);
+        : copy(offer, isRetry, connectivity, newWakeShardId, newIsCopier, capabilities);
+  }
+
+  /** Returns this exchange for a retransmission at {@code clockMs}, the source's time. */
+  public Exchange withClock(long clockMs) {
+    return offer == null
+        ? this
+        : copy(
+            offer.withClock(clockMs), isRetry, connectivity, wakeShardId, isCopier, capabilities);
   }
 
   private Exchange copy(
+      @Nullable Offer newOffer,
       boolean newIsRetry,
       @Nullable Connectivity newConnectivity,
       @Nullable Integer newWakeShardId,
@@ -146,7 +155,7 @@ public record Exchange(
         purpose,
         echo,
         routingVersion,
-        offer,
+        newOffer,
         demand,
         usage,
         auditFirstScope,

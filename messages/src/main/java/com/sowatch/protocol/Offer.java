@@ -59,6 +59,20 @@ public record Offer(
     this(port, budget, leaseLimit, loadPercent, clockMs, update, alternateEndpoint, 0, 0, 0);
   }
 
+  Offer withClock(long newClockMs) {
+    return new Offer(
+        port,
+        budget,
+        leaseLimit,
+        loadPercent,
+        newClockMs,
+        update,
+        alternateEndpoint,
+        budgetCells,
+        leaseLimitCells,
+        slotKilobitsPerSecond);
+  }
+
   public Offer withAlternateEndpoint(@Nullable Endpoint endpoint) {
     return new Offer(
         port,

@@ -11,6 +11,9 @@ final class DecisionClock {
   /** The estimate follows clocks whose rates differ by up to one part in this many. */
   private static final int DRIFT_DIVISOR = 500;
 
+  /** Later than any reply's arrival. */
+  private static final long UNKNOWN_MS = Long.MAX_VALUE / 2;
+
   private int shardId = -1;
   private long term;
   private long sampledMs;
@@ -18,15 +21,20 @@ final class DecisionClock {
   /** The leader's clock minus the viewer's, too high by the shortest way to the leader. */
   private long offsetMs;
 
-  /** Returns the time of the decision less that shortest way; at least {@code firstSentMs}. */
+  /**
+   * Returns the time of the decision less that shortest way; at least {@code firstSentMs}. The
+   * first exchange of a new term has usually been repeated or held, so its result is {@link
+   * #UNKNOWN_MS}.
+   */
   long recordStamp(int newShardId, Stamp stamp, long firstSentMs) {
     long sampleMs = stamp.timeMs() - firstSentMs;
-    boolean isSameClock = newShardId == shardId && stamp.term() == term;
+    boolean isNewTerm = newShardId == shardId && stamp.term() != term;
+    boolean isSameClock = newShardId == shardId && !isNewTerm;
     long driftMs = Math.max(0, firstSentMs - sampledMs) / DRIFT_DIVISOR;
     offsetMs = isSameClock ? Math.min(sampleMs, offsetMs + driftMs) : sampleMs;
     shardId = newShardId;
     term = stamp.term();
     sampledMs = firstSentMs;
-    return stamp.timeMs() - offsetMs;
+    return isNewTerm ? UNKNOWN_MS : stamp.timeMs() - offsetMs;
   }
 }
