@@ -2,6 +2,7 @@ package com.sowatch.core.admission;
 
 import com.sowatch.core.Sender;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
@@ -63,10 +64,13 @@ public final class AdmissionController {
   private final LoadMeter meter;
   private final TrackerCapacity node;
   private final Pacer pacer;
+  private final JoinReserve reserve;
+  private final CapacityHistory history;
   private final LossSampler lossSampler;
 
   private final RandomGenerator random;
   private final Semaphore callPermits = new Semaphore(MAX_QUEUED_CALL_COUNT);
+  private boolean isSaturated;
   private int batchFactor = 1;
   private int maxCommitDelayMs = MAX_COMMIT_DELAY_MS;
   private TrafficSample sample = new TrafficSample();
@@ -89,6 +93,8 @@ public final class AdmissionController {
     this.node = node;
     lossSampler = new LossSampler(node.retryQuota);
     pacer = new Pacer(nowMs);
+    reserve = new JoinReserve(nowMs);
+    history = new CapacityHistory(nowMs);
   }
 
   /**
@@ -169,6 +175,16 @@ public final class AdmissionController {
     sample.exchangeCount++;
   }
 
+  /** Call for an exchange of a shard that this thread leads. A follower gets only late copies. */
+  public void recordTransit(Sender sender, Exchange exchange, long nowMs) {
+    Offer offer = exchange.offer();
+    if (sender.getRole() != Role.SERVER) {
+      sample.promptCount += node.queueEstimator.isPrompt(nowMs - exchange.echo().timeMs()) ? 1 : 0;
+    } else if (offer != null && sender.usesDatagrams() && !isSaturated) {
+      node.recordServerClock(sender.getPeerId(), exchange, offer.clockMs(), nowMs);
+    }
+  }
+
   /** Call for an exchange of a shard that this thread leads. Other retries were lost elsewhere. */
   public void recordLoss(long peerId, Role role, Exchange exchange, long nowMs) {
     sample.serverExchangeCount += role == Role.SERVER ? 1 : 0;
@@ -243,9 +259,16 @@ public final class AdmissionController {
         Math.min(
             MAX_COMMIT_DELAY_MS + COMMIT_WAKE_UP_COUNT * node.getSchedulingDelayMs(),
             Timing.REPLY_TIMEOUT_MS);
-    boolean isSaturated = meter.getBacklogMs() * meter.getUnhandledShare() > SATURATION_MS;
+    isSaturated = meter.getBacklogMs() * meter.getUnhandledShare() > SATURATION_MS;
     double capacity = USABLE_BUSY_MS_PER_SECOND / meter.getRequestCostMs();
     Admission own = pacer.addSample(sample, capacity, isSaturated, nowMs);
+    history.addSample(capacity, nowMs);
+    reserve.addSample(
+        sample, pacer.getPollsPerExchange(), own.joinAllowance() > 0 && own.queueMs() == 0, nowMs);
+    // A join adds load for minutes, so it waits for a lasting shortage, not for a slow second.
+    if (pacer.getMeanRate() < Pacer.JOIN_LOAD * history.getPeak()) {
+      own = reserve.addJoins(own);
+    }
     if (isSaturated) {
       retriesExplainedUntilMs = nowMs + Timing.REPLY_TIMEOUT_MS;
     }

@@ -58,6 +58,14 @@ final class Pacer {
   private static final double MAX_BURST_ROUND_COUNT = 0.25;
   private static final double MAX_SLIGHT_ROUND_COUNT = 1.5;
 
+  // A slow second says little about the next ten, and no pace can be taken back. So until a
+  // saturation has lasted this many rounds, its pace leaves every source listed.
+  private static final double MAX_BRIEF_ROUND_COUNT = 0.7;
+  private static final int MAX_BRIEF_PACE_MS = 12_000;
+
+  /** Later, the pace grows in each second by this share of the delay in front of the socket. */
+  private static final double QUEUE_DELAY_GAIN = 0.5;
+
   /** A pace of under a round also falls by this multiple of the spare time. */
   private static final int RELEASE_FACTOR = 2;
 
@@ -117,10 +125,14 @@ final class Pacer {
     queueMs += 1_000 * pacedCount / (MEMBER_LOAD * capacity) - elapsedMs;
     double roundShare = elapsedMs / Math.max(unpacedRoundMs, queueMs - BURST_MS);
     if (isSaturated) {
-      reserveRound(capacity, elapsedMs);
+      reserveRound(capacity, sample.queueDelayMs > 0, elapsedMs);
       saturatedRoundCount += roundShare;
       queueMs +=
           BACKOFF_SHARE * unpacedRoundMs * roundShare * Math.max(1, 2 * saturatedRoundCount - 4);
+      if (saturatedRoundCount >= MAX_BRIEF_ROUND_COUNT && queueMs < Timing.LEASE_MS) {
+        // Few replies are timely behind a long queue, so their viewers must make room for all.
+        queueMs += QUEUE_DELAY_GAIN * elapsedMs * sample.queueDelayMs / 1_000;
+      }
     } else {
       saturatedRoundCount = Math.max(0, saturatedRoundCount - 2 * roundShare);
       viewerDemand = viewerRate.getPerSecond();
@@ -168,6 +180,11 @@ final class Pacer {
         0);
   }
 
+  /** Returns the exchanges a second that would arrive without the pace, as a mean over 10 s. */
+  double getMeanRate() {
+    return computeDemand(viewerRate.getPerSecond() + serverRate.getPerSecond());
+  }
+
   /** Returns how many exchanges the members would send for each one if they all polled. */
   double getPollsPerExchange() {
     return members.getRoundMs() / Timing.PIECE_DEADLINE_MS;
@@ -178,19 +195,25 @@ final class Pacer {
    * minutes to hold every viewer. A processor's first estimates are noisy and too low, as new code
    * paths are compiled, so the round follows their mean both ways.
    */
-  private void reserveRound(double capacity, long elapsedMs) {
+  private void reserveRound(double capacity, boolean isQueued, long elapsedMs) {
     saturatedMs += elapsedMs;
     double weight = (double) elapsedMs / Math.clamp(saturatedMs, 1, SATURATION_WINDOW_MS);
     boolean isFirst = saturatedMs == elapsedMs || !Double.isFinite(saturatedCapacity);
     saturatedCapacity =
         isFirst ? capacity : saturatedCapacity + weight * (capacity - saturatedCapacity);
     double roundMs = computeRoundMs(saturatedCapacity);
+    if (saturatedRoundCount < MAX_BRIEF_ROUND_COUNT
+        && queueMs < BURST_MS + Timing.STAMP_VALIDITY_MS) {
+      roundMs = Math.min(roundMs, MAX_BRIEF_PACE_MS);
+    }
     if (reservedRoundMs > 0) {
       queueMs -= Math.max(0, reservedRoundMs - roundMs);
       reservedRoundMs = Math.min(reservedRoundMs, roundMs);
     }
     boolean isLasting =
-        roundMs > 1.2 * members.getRoundMs() || saturatedRoundCount > MAX_SLIGHT_ROUND_COUNT;
+        isQueued
+            || computeRoundMs(saturatedCapacity) > 1.2 * members.getRoundMs()
+            || saturatedRoundCount > MAX_SLIGHT_ROUND_COUNT;
     if (isLasting && queueMs < BURST_MS + roundMs) {
       queueMs = BURST_MS + roundMs;
       reservedRoundMs = roundMs;

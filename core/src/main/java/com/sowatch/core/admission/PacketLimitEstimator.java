@@ -14,7 +14,7 @@ final class PacketLimitEstimator {
   private static final int PERIOD_MS = 250;
 
   /** No network has a lower limit, and fewer datagrams a second are too few to measure one. */
-  private static final int MIN_LIMIT = 60;
+  static final int MIN_LIMIT = 60;
 
   /** The time that the averages take to follow a change. No pace acts this soon. */
   private static final int SETTLING_MS = 2_500;

@@ -1,5 +1,6 @@
 package com.sowatch.core.admission;
 
+import com.sowatch.protocol.Exchange;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
@@ -11,6 +12,8 @@ public final class TrackerCapacity {
   public final SendThrottle sendThrottle = new SendThrottle();
   final RetryQuota retryQuota;
   private final PacketLimitEstimator estimator;
+  private final TransitMeter transit = new TransitMeter();
+  final QueueLimitEstimator queueEstimator;
   private final Pacer pacer;
   private final JoinReserve reserve;
   private final BatchStretch stretch = new BatchStretch();
@@ -25,6 +28,7 @@ public final class TrackerCapacity {
   public TrackerCapacity(long nowMs) {
     retryQuota = new RetryQuota(nowMs);
     estimator = new PacketLimitEstimator(nowMs);
+    queueEstimator = new QueueLimitEstimator(nowMs);
     pacer = new Pacer(nowMs);
     reserve = new JoinReserve(nowMs);
   }
@@ -59,16 +63,32 @@ public final class TrackerCapacity {
     return stretch.updateFactor(getSchedulingDelayMs(), nowMs);
   }
 
+  synchronized void recordServerClock(long serverId, Exchange exchange, long clockMs, long nowMs) {
+    long delayMs = transit.measureDelayMs(serverId, exchange.incarnation(), clockMs, nowMs);
+    if (delayMs != TransitMeter.UNKNOWN) {
+      queueEstimator.recordDelay(serverId, exchange.isRetry(), delayMs, nowMs);
+    }
+  }
+
   synchronized Admission addSample(TrafficSample sample, long nowMs) {
+    queueEstimator.addSample(sample, nowMs);
+    sample.queueDelayMs = queueEstimator.getDelayMs();
+    boolean isQueued = sample.queueDelayMs > 0;
+    if (isQueued) {
+      sample.retryCount = 0;
+    }
     estimator.addSample(sample, nowMs);
-    double limit = Math.min(fixedLimit, estimator.getLimit());
-    Admission admission = pacer.addSample(sample, limit, estimator.isSaturated(), nowMs);
+    double limit = Math.min(fixedLimit, Math.min(estimator.getLimit(), queueEstimator.getLimit()));
+    Admission admission =
+        pacer.addSample(sample, limit, estimator.isSaturated() || isQueued, nowMs);
     if (admission.paceMs() > 0) {
       estimator.recordPace();
     }
-    boolean isRefilling = !estimator.isLimitUnproven() || estimator.areServersUnaffected();
+    boolean isUnproven = estimator.isLimitUnproven() || queueEstimator.getLimit() == limit;
+    boolean isRefilling =
+        !isUnproven || Double.isInfinite(limit) || estimator.areServersUnaffected();
     reserve.addSample(sample, pacer.getPollsPerExchange(), isRefilling, nowMs);
-    return estimator.isLimitUnproven() && limit < Pacer.JOIN_LOAD * fixedLimit
+    return isUnproven && limit < Pacer.JOIN_LOAD * fixedLimit
         ? reserve.addJoins(admission)
         : admission;
   }

@@ -7,6 +7,12 @@ final class TrafficSample {
   /** Whether the tracker itself was discarding requests for its {@link SendThrottle}. */
   boolean isThrottled;
 
+  /** How long datagrams were waiting in front of the socket, or 0. */
+  int queueDelayMs;
+
+  /** The viewers' exchanges that were too quick for the delay that servers' datagrams had. */
+  int promptCount;
+
   int serverExchangeCount;
   int admittedJoinCount;
   int refusedJoinCount;

@@ -396,6 +396,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
       return node.refuseAsNonLeader(exchange);
     }
     leader.countExchange(sender, exchange);
+    admission.recordTransit(sender, exchange, nowMs);
     admission.recordLoss(sender.getPeerId(), sender.getRole(), exchange, nowMs);
     // Every join of a split title comes to its home shard first. A redirect costs as much as a
     // refusal and adds no member, so it is not shed.

@@ -23,6 +23,7 @@ class AdmissionControllerTest {
   private final TrackerCapacity node = new TrackerCapacity(0);
   private final AdmissionController controller =
       new AdmissionController(meter, node, new SplittableRandom(1), 0);
+  private int durationMs = 20_000;
   private int echoAgeMs = 300;
   private int receivedPerHandledCount = 1;
 
@@ -95,6 +96,7 @@ class AdmissionControllerTest {
 
   @Test
   void saturatedProcessorRefusesOnlyJoinsAndAuditsWithRetryTime() {
+    durationMs = 90_000;
     runRetries(index -> index, 5);
 
     assertThat(Purpose.values())
@@ -145,7 +147,7 @@ class AdmissionControllerTest {
   /** With a {@code costMs}, the thread never empties its queue. */
   private void runRetries(LongUnaryOperator peerIds, int costMs) {
     var demand = new Demand(1, 0, 1, 1, 0, false, false);
-    for (long nowMs = 0; nowMs < 20_000; nowMs += 5) {
+    for (long nowMs = 0; nowMs < durationMs; nowMs += 5) {
       for (int i = 0; i < receivedPerHandledCount; i++) {
         meter.recordReceipt(nowMs);
       }

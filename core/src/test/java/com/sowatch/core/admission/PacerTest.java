@@ -90,13 +90,16 @@ class PacerTest {
   }
 
   @Test
-  void saturationPacesForAWholeRoundAtOnce() {
+  void saturationPacesAtOnceAndForAWholeRoundOnceItLasts() {
     addMembers(3 * MEMBER_CAPACITY);
     capacity = Double.POSITIVE_INFINITY;
     runSeconds(60, 0);
 
     admission = pacer.addSample(new TrafficSample(), 1_000, true, (long) cycle * CYCLE_MS);
 
+    assertThat(admission.paceMs()).isEqualTo(12_000);
+    cycle++;
+    runLongIntervals(1_000, 1_000, true, 8, INTERVAL_MS);
     assertThat(admission.paceMs()).isBetween(12_000, 14_000);
   }
 
@@ -234,9 +237,21 @@ class PacerTest {
       pacer.addSample(sample, Double.POSITIVE_INFINITY, false, nowMs);
     }
 
-    admission = pacer.addSample(new TrafficSample(), 1_000, true, 60_000);
+    cycle = 60 * CYCLES_PER_SECOND;
+    runLongIntervals(1_000, 1_000, true, 9);
 
     assertThat(admission.paceMs()).isBetween(30_000, 35_000);
+  }
+
+  @Test
+  void slowSecondsPaceNoSourceBeyondItsStamp() {
+    runLongIntervals(3_000, 5_000, false, 60);
+
+    runLongIntervals(500, 500, true, 3);
+    runLongIntervals(3_000, 5_000, false, 20);
+
+    assertThat(maxPaceMs).isBetween(9_000, 13_000);
+    assertThat(admission.paceMs()).isZero();
   }
 
   @Test
@@ -247,7 +262,7 @@ class PacerTest {
     var sample = new TrafficSample();
     sample.exchangeCount = 90;
 
-    assertThat(pacer.addSample(sample, 500, true, 60_100).paceMs()).isGreaterThan(15_000);
+    assertThat(pacer.addSample(sample, 500, true, 60_100).paceMs()).isGreaterThan(11_900);
     for (long nowMs = 60_200; nowMs < 63_000; nowMs += 100) {
       admission = pacer.addSample(sample, 1_000, true, nowMs);
     }
@@ -274,10 +289,15 @@ class PacerTest {
 
   /** Adds the exchanges of members whose round is 10 s, at a rate that no pace changes. */
   private void runLongIntervals(int rate, double limit, boolean isSaturated, int secondCount) {
+    runLongIntervals(rate, limit, isSaturated, secondCount, 10_500);
+  }
+
+  private void runLongIntervals(
+      int rate, double limit, boolean isSaturated, int secondCount, int intervalMs) {
     var sample = new TrafficSample();
     sample.exchangeCount = rate / CYCLES_PER_SECOND;
     sample.intervalCount = sample.exchangeCount;
-    sample.intervalSumMs = sample.exchangeCount * 10_500;
+    sample.intervalSumMs = sample.exchangeCount * intervalMs;
     for (int end = cycle + secondCount * CYCLES_PER_SECOND; cycle < end; cycle++) {
       admission = pacer.addSample(sample, limit, isSaturated, (cycle + 1L) * CYCLE_MS);
       maxPaceMs = Math.max(maxPaceMs, admission.paceMs());

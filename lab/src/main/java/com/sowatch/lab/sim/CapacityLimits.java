@@ -78,7 +78,7 @@ final class CapacityLimits {
 
   /** Returns how long the network holds a datagram that arrives now, or {@link #DROPPED}. */
   long enqueuePacket(long nowMs) {
-    double rate = trackerRate * getShare(nowMs);
+    double rate = trackerRate * getShare(Math.max(nowMs, (long) queueEndMs));
     Double limit = settings.packetLimit();
     long maxDelayMs = settings.timing().packetQueue().toMillis();
     if (maxDelayMs == 0 || limit == null || rate == 0) {

@@ -1,0 +1,161 @@
+package com.sowatch.core.admission;
+
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Estimates the rate of a device that queues datagrams in front of the socket, such as a tunnel.
+ * Such a queue loses nothing, but clients repeat what is late, which keeps it full. See
+ * journal/hidden-queue.md.
+ *
+ * <p>The queue stands if every server's datagrams are late, and viewers' echoes do not contradict
+ * that. The received rate is then the device's. Afterwards the estimate grows, the more slowly the
+ * more often the same rate has been found.
+ */
+final class QueueLimitEstimator {
+  /** Well above the time for which a socket stays unread. */
+  private static final int MIN_DELAY_MS = 120;
+
+  // A period has this much evidence. Less may be a burst, reordering, or one server's own network.
+  private static final int MIN_PERIOD_MS = 300;
+  private static final int MIN_SAMPLE_COUNT = 8;
+  private static final int MIN_SERVER_COUNT = 3;
+
+  /** With more exchanges that were quicker, the delay is on the servers' side. */
+  private static final double MAX_PROMPT_SHARE = 0.1;
+
+  /** Servers send at least this often, so a longer gap is an outage. */
+  private static final int MAX_GAP_MS = 2_000;
+
+  /** Of the device's rate. The rest drains the queue. */
+  private static final double USABLE_SHARE = 0.9;
+
+  private static final int MIN_DOUBLING_MS = 10_000;
+  private static final int MAX_DOUBLING_MS = 90_000;
+
+  /** Two rates differ if they are this far apart. */
+  private static final double TOLERANCE = 0.15;
+
+  /** A queue that forms sooner than this after the last one has the same cause. */
+  private static final int MIN_RECURRENCE_MS = 5_000;
+
+  /** A limit of this many times the measured rate has no effect, and is forgotten. */
+  private static final int MAX_HEADROOM = 8;
+
+  private final MovingRate received = new MovingRate(500);
+  private double limit = Double.POSITIVE_INFINITY;
+  private double measuredRate;
+  private long measuredMs;
+  private double doublingMs = MIN_DOUBLING_MS;
+  private int delayMs;
+  private long updatedMs;
+
+  // Of the current period, in which every server's datagram was late.
+  private final Set<Long> serverIds = new HashSet<>();
+  private int sampleCount;
+  private long minDelayMs;
+  private long periodStartMs;
+  private long lastSampleMs;
+  private long exchangeCount;
+  private long promptCount;
+
+  /** The shortest delay of the previous period, whether or not viewers confirmed it. */
+  private volatile int suspectedDelayMs;
+
+  QueueLimitEstimator(long nowMs) {
+    updatedMs = nowMs;
+  }
+
+  /** Returns datagrams a second, or infinity. */
+  double getLimit() {
+    return limit;
+  }
+
+  /** Returns how long datagrams wait in the queue, or 0. */
+  int getDelayMs() {
+    return delayMs;
+  }
+
+  /** Returns whether a datagram that was sent at most {@code ageMs} ago contradicts the servers. */
+  boolean isPrompt(long ageMs) {
+    return ageMs >= 0 && 2 * ageMs < suspectedDelayMs;
+  }
+
+  /** A retry may be late only because its first copy was lost, so it starts no queue. */
+  void recordDelay(long serverId, boolean isRetry, long sampleMs, long nowMs) {
+    if (sampleMs < MIN_DELAY_MS) {
+      endQueue();
+      return;
+    }
+    if (sampleCount++ == 0) {
+      startPeriod(nowMs);
+    }
+    lastSampleMs = nowMs;
+    minDelayMs = Math.min(minDelayMs, sampleMs);
+    if (!isRetry && serverIds.size() < MIN_SERVER_COUNT) {
+      serverIds.add(serverId);
+    }
+  }
+
+  void addSample(TrafficSample sample, long nowMs) {
+    long elapsedMs = Math.max(0, nowMs - updatedMs);
+    updatedMs += elapsedMs;
+    exchangeCount += sample.exchangeCount;
+    promptCount += sample.promptCount;
+    if (nowMs - lastSampleMs > MAX_GAP_MS) {
+      endQueue();
+    }
+    if (sampleCount >= MIN_SAMPLE_COUNT
+        && serverIds.size() >= MIN_SERVER_COUNT
+        && lastSampleMs - periodStartMs >= MIN_PERIOD_MS) {
+      endPeriod(nowMs);
+    }
+    received.addEvents(sample.exchangeCount, elapsedMs);
+    if (delayMs == 0) {
+      limit =
+          limit < MAX_HEADROOM * measuredRate
+              ? limit * StrictMath.pow(2, elapsedMs / doublingMs)
+              : Double.POSITIVE_INFINITY;
+    }
+    // The device has recovered from a stall, and has passed what waited.
+    if (received.getPerSecond() > (1 + 2 * TOLERANCE) * limit && delayMs == 0) {
+      limit = Double.POSITIVE_INFINITY;
+    }
+  }
+
+  private void startPeriod(long nowMs) {
+    minDelayMs = Integer.MAX_VALUE;
+    periodStartMs = nowMs;
+    exchangeCount = 0;
+    promptCount = 0;
+  }
+
+  private void endPeriod(long nowMs) {
+    double rate = 1_000.0 * exchangeCount / (nowMs - periodStartMs);
+    suspectedDelayMs = (int) minDelayMs;
+    sampleCount = 0;
+    if (promptCount > MAX_PROMPT_SHARE * exchangeCount || rate < PacketLimitEstimator.MIN_LIMIT) {
+      delayMs = 0;
+      return;
+    }
+    if (nowMs - measuredMs >= MIN_RECURRENCE_MS) {
+      boolean isSameRate = Double.isFinite(limit) && Math.abs(rate / measuredRate - 1) < TOLERANCE;
+      doublingMs = isSameRate ? Math.min(3 * doublingMs, MAX_DOUBLING_MS) : MIN_DOUBLING_MS;
+    } else if (rate > (1 + 2 * TOLERANCE) * measuredRate) {
+      doublingMs = MIN_DOUBLING_MS;
+    } else {
+      doublingMs = Math.min(doublingMs + 3 * (nowMs - measuredMs), MAX_DOUBLING_MS);
+    }
+    delayMs = suspectedDelayMs;
+    measuredRate = rate;
+    measuredMs = nowMs;
+    limit = USABLE_SHARE * rate;
+  }
+
+  private void endQueue() {
+    serverIds.clear();
+    sampleCount = 0;
+    suspectedDelayMs = 0;
+    delayMs = 0;
+  }
+}
