@@ -412,6 +412,9 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
         overloaded == null
             ? leader.handleExchange(sender, exchange, paceMs, nowMs)
             : Reply.refuse(exchange, overloaded, null);
+    if (refusal != null) {
+      leader.recordRefusal(sender, exchange, refusal, nowMs);
+    }
     return refusal == null ? null : refusal.withPace(paceMs);
   }
 
