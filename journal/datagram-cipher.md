@@ -1,6 +1,6 @@
 # The cipher, and the rest of a serving thread outside the shard
 
-**Nettle's AES-GCM saves 2.1 µs a datagram, which is a seventh of the time outside the shard. The aim was a third.** Most of what remains is the kernel's.
+**The aim was a third less time outside the shard, and it was missed.** Only a native cipher gained: 2.1 µs a datagram, or a seventh. It was removed, because it needs a system library.
 
 ## Problem
 `homes` with 500,000 viewers at 92c502a9, on six real trackers and a shared Xeon host; 58,000 samples of the serving threads with kernel frames. An exchange took about 31 µs, and 48% of that was outside `Shard`.
@@ -23,17 +23,18 @@ Each figure is one window of 30 s. A switch without effect read −2.6 to +3.9%.
 
 | Change | Lab | Synthetic | In a loop | Verdict |
 |---|---|---|---|---|
-| Nettle in place of the JDK's cipher | −3.5, −4.3, −5.1% | −11.2, −11.0, −8.7% | Opening 261 bytes and sealing a refusal, with both codecs: 1.97 and 2.44 µs before, 0.89 and 0.89 after | **Kept** |
+| Nettle in place of the JDK's cipher | −3.5, −4.3, −5.1% | −11.2, −11.0, −8.7% | Opening 261 bytes and sealing a refusal, with both codecs: 1.97 and 2.44 µs before, 0.89 and 0.89 after | Lost, as a dependency |
 | Refusals and reflections wait for the commit's `sendmmsg` | −0.1, +0.1, −2.1% | −1.1, +0.1, +0.2% | | Lost |
 | One reading of the clock for 16 datagrams | −0.5, +1.2, +0.7% | +4.4, −0.6, +1.3% | | Lost |
 | `VarHandle`s in place of a `ByteBuffer` under the codecs | | | 0.89 and 0.89 µs before, 1.57 and 0.88 after | Lost |
 
 The three that lost were a few lines each, and were not committed.
 
-## Why Nettle came back
-It had been [built and removed](serving-thread.md#cipher), for a gain of 2% in one profile and because it made a system library a requirement. The paired measurement shows 2.1 to 2.5 µs, and the library is now optional:
-a tracker without `libnettle.so.8` in version 3.8 or later logs that, and uses the JDK's cipher. Earlier versions build a table of 4 KB for each key; they were excluded by reading, not by measurement.
-The first version passed slices of Java arrays. This one copies the datagram into native memory, passes plain addresses, and allocates nothing, where the JDK allocates 2.3 KB for each exchange.
+## Nettle, a second time
+It had been [built and removed](serving-thread.md#cipher) before, for a gain of 2% in one profile. The paired measurement shows 2.1 to 2.5 µs. The first version passed slices of Java arrays.
+The second (7719aeeb) copies the datagram into native memory, passes plain addresses, and allocates nothing, where the JDK allocates 2.3 KB for each exchange.
+
+It used the JDK's cipher where the system lacked Nettle 3.8. The project allows no detection or fallback around cryptography, and RHEL 8 has an older ABI, so the library cannot be required either. "Return to the JDK's cipher again" removed it.
 
 No library that the project bundles offers the call: the BoringSSL inside Netty's QUIC library exports only JNI's entry points.
 

@@ -19,15 +19,10 @@ final class DatagramCipher {
   private final ArrayBuffer plaintextView = new ArrayBuffer(plaintext);
   private final ByteBuffer input = ByteBuffer.allocate(Datagrams.MAX_BYTES);
   private final ByteBuffer output = ByteBuffer.allocate(Datagrams.MAX_BYTES);
-  private final AesGcm cipher;
+  private final AesGcm cipher = new AesGcm();
   private final NonceSequence nonces;
 
   DatagramCipher(NonceSequence nonces) {
-    this(AesGcm.createPortable(), nonces);
-  }
-
-  DatagramCipher(AesGcm cipher, NonceSequence nonces) {
-    this.cipher = cipher;
     this.nonces = nonces;
   }
 

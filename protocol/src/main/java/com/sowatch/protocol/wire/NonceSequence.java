@@ -9,6 +9,8 @@ import java.security.SecureRandom;
  * overlap with probability n / 2^95.
  */
 final class NonceSequence {
+  static final int NONCE_BYTES = 12;
+
   private int high;
   private long low;
 

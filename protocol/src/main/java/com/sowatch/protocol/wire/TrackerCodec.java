@@ -41,16 +41,12 @@ public final class TrackerCodec {
   private final SessionKeyDeriver deriver;
 
   public TrackerCodec(KeyRing keyRing) {
-    this(keyRing, AesGcm.createPortable());
+    this(keyRing, NonceSequence.startAtRandom());
   }
 
-  public TrackerCodec(KeyRing keyRing, AesGcm aesGcm) {
-    this(keyRing, aesGcm, NonceSequence.startAtRandom());
-  }
-
-  TrackerCodec(KeyRing keyRing, AesGcm aesGcm, NonceSequence nonces) {
+  TrackerCodec(KeyRing keyRing, NonceSequence nonces) {
     deriver = keyRing.createDeriver();
-    cipher = new DatagramCipher(aesGcm, nonces);
+    cipher = new DatagramCipher(nonces);
   }
 
   /**

@@ -114,7 +114,7 @@ class TestVectorsTest {
             null);
 
     ByteBuffer sealed =
-        new TrackerCodec(ring, AesGcm.createPortable(), new NonceSequence(0, 2))
+        new TrackerCodec(ring, new NonceSequence(0, 2))
             .sealReply(1001, credential.sessionKey(), reply);
     assertThat(sealed).isEqualTo(getBytes("reply_v1"));
     assertThat(new ClientCodec().openReply(credential.sessionKey(), sealed)).isEqualTo(reply);

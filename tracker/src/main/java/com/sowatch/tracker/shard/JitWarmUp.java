@@ -28,7 +28,6 @@ import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.protocol.wire.ClientCodec;
 import com.sowatch.protocol.wire.TrackerCodec;
-import com.sowatch.tracker.linux.NettleAesGcm;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
 import com.sowatch.tracker.udp.LocalEndpoint;
 import java.nio.ByteBuffer;
@@ -61,7 +60,7 @@ final class JitWarmUp {
           new int[] {8, 4, 4}, 2, new SyntheticNetwork.TierCosts(1, 3, 10, 50), 0.2, 1);
   private final KeyRing keyRing = KeyRing.generate();
   private final ClientCodec clientCodec = new ClientCodec();
-  private final TrackerCodec codec = new TrackerCodec(keyRing, NettleAesGcm.createFastestCipher());
+  private final TrackerCodec codec = new TrackerCodec(keyRing);
   private final ShardTable table = new ShardTable();
   private final List<Client> clients =
       IntStream.range(0, CLIENT_COUNT).mapToObj(Client::new).toList();

@@ -3,7 +3,6 @@ package com.sowatch.tracker.shard;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.wire.GatewayTrailer;
 import com.sowatch.protocol.wire.TrackerCodec;
-import com.sowatch.tracker.linux.NettleAesGcm;
 
 /** The ciphers of one thread, for its tracker's current key ring. Not thread-safe. */
 final class ThreadKeys {
@@ -16,7 +15,7 @@ final class ThreadKeys {
   ThreadKeys(NodeState node) {
     this.node = node;
     keyRing = node.keyRing;
-    codec = new TrackerCodec(keyRing, NettleAesGcm.createFastestCipher());
+    codec = new TrackerCodec(keyRing);
     trailers = new GatewayTrailer.Reader(keyRing);
     grants = new GrantChecker(keyRing);
   }
@@ -26,7 +25,7 @@ final class ThreadKeys {
   void refreshKeyRing() {
     if (keyRing != node.keyRing) {
       keyRing = node.keyRing;
-      codec = new TrackerCodec(keyRing, NettleAesGcm.createFastestCipher());
+      codec = new TrackerCodec(keyRing);
       trailers = new GatewayTrailer.Reader(keyRing);
       grants = new GrantChecker(keyRing);
     }
