@@ -67,6 +67,15 @@ final class SlotAllocator {
       return countFreeCells(budget) >= MIN_USEFUL_CELL_COUNT;
     }
 
+    boolean hasFreeCell() {
+      return countFreeCells(budget) > 0;
+    }
+
+    /** Returns whether the shard could use more slots. It reports a weight of 1 otherwise. */
+    boolean hasDemand() {
+      return demandWeight > 1;
+    }
+
     /** Returns whether the shard has a viewer in the peer's ISP that lacks a near source. */
     boolean hasSameIspDemand() {
       return demandWeight >= Acknowledgement.SAME_ISP_WEIGHT;

@@ -331,9 +331,10 @@ public final class TrackerClient {
               && exchange.usage().leases().isEmpty());
       for (TrackerLink other : links) {
         if (other.pendingExchange == null
-            && other.isEchoFresh
+            && (other.isEchoFresh || other.dormancy.isAwake())
+            && other.share.hasDemand()
             && allocator.canGainFreeSlot(other.share, nowMs)) {
-          other.requestExchange(nowMs);
+          other.requestRegistration(nowMs);
         }
       }
     }
@@ -372,7 +373,13 @@ public final class TrackerClient {
     }
     if (link.dormancy.takeSlotRequest() && !allocator.canGainFreeSlot(link.share, nowMs)) {
       // The idle slots are reserved for other shards until those confirm lower budgets.
-      requestExchanges(nowMs);
+      for (TrackerLink other : links) {
+        if (other.share.hasFreeCell()) {
+          other.requestExchange(nowMs);
+        }
+      }
+      // The exchange that offers them will also echo the stamp.
+      return;
     }
     // The source is not listed until the shard has a fresh echo and all of its holdings.
     boolean isRegistered = acknowledgement.isEchoFresh() && isStored;

@@ -6,6 +6,7 @@ import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,32 @@ class CachedTitleTest {
     assertThat(peer.sentExchanges)
         .noneMatch(exchange -> exchange.shardId() == cluster.directory.findShard(cached.id(), 0));
     assertServes(peer);
+  }
+
+  @Test
+  void wokenLinkOffersItsSlotInItsSecondExchange() {
+    TestViewer peer = addPeer(List.of(cached));
+    peer.sentExchanges.clear();
+
+    assertServes(peer);
+
+    assertThat(peer.sentExchanges)
+        .filteredOn(exchange -> exchange.wakeShardId() != null)
+        .map(exchange -> Objects.requireNonNull(exchange.offer()).budget())
+        .startsWith(0, 1);
+  }
+
+  @Test
+  void leasedLinkSendsEveryThirteenSeconds() {
+    TestViewer peer = addPeer(List.of(cached));
+    assertServes(peer);
+    peer.sentExchanges.clear();
+
+    cluster.runFor(130_000);
+
+    assertThat(peer.sentExchanges)
+        .filteredOn(exchange -> exchange.wakeShardId() != null)
+        .hasSizeBetween(9, 11);
   }
 
   @Test

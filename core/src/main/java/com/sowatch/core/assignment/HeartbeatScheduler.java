@@ -38,6 +38,9 @@ public final class HeartbeatScheduler {
   /** With the first return, this fits a stamp's validity. */
   public static final int SOURCE_INTERVAL_MS = 10_000;
 
+  /** A woken peer stays listed through a repeated heartbeat, but not until its first return. */
+  private static final int CACHE_INTERVAL_MS = 13_000;
+
   public static final int JITTER_MS = 250;
 
   /** Within the time by which a viewer with a full buffer wants its next lease. */
@@ -133,10 +136,16 @@ public final class HeartbeatScheduler {
       intervalMs = findServerIntervalMs(member, shardCount) + jitterMs;
     } else if (isSettled && acceptsHints && !exchange.isCopier()) {
       int longMs = findLongIntervalMs(member, isSource, demand, nowMs);
-      if (longMs == (isSource ? SOURCE_INTERVAL_MS : Timing.REFRESH_MS) && paceMs == 0) {
+      if (longMs == SOURCE_INTERVAL_MS
+          && paceMs == 0
+          && isSettledCacheLink(member, exchange, nowMs)) {
+        longMs = CACHE_INTERVAL_MS;
+      } else if (longMs == (isSource ? SOURCE_INTERVAL_MS : Timing.REFRESH_MS) && paceMs == 0) {
         longMs = (isSource ? sourceSpreader : viewerSpreader).takeIntervalMs(nowMs);
       }
-      intervalMs = Math.max(intervalMs, longMs + (longMs > SOURCE_INTERVAL_MS ? 4 : 1) * jitterMs);
+      intervalMs =
+          Math.max(
+              intervalMs, longMs + (longMs > SOURCE_INTERVAL_MS && !isSource ? 4 : 1) * jitterMs);
     } else if (isSettled && !isSource && isReturning(member, exchange)) {
       // No hint can reach it until it has echoed this leader's stamp.
       int longMs = findLongIntervalMs(member, false, demand, nowMs);
@@ -160,6 +169,17 @@ public final class HeartbeatScheduler {
       }
     }
     return new Schedule(intervalMs, returnDelayMs);
+  }
+
+  /**
+   * Returns whether {@code peer} uploads only cached titles here, and nobody waits for its slots.
+   */
+  private boolean isSettledCacheLink(int peer, Exchange exchange, long nowMs) {
+    return exchange.wakeShardId() != null
+        && standbyDelayMs == 0
+        && slots.isLeased(peer)
+        && !supplies.isAwaited(peer)
+        && !supplies.hasShortfall(peer, nowMs);
   }
 
   /** Returns whether a viewer that would accept hints comes from an earlier leader or an outage. */
