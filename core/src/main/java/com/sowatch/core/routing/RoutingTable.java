@@ -38,6 +38,15 @@ public record RoutingTable(
     return split == null ? findHomeShard(titleId) : split.findShard(localityKey);
   }
 
+  TitleSplit getSplit(int titleId) {
+    TitleSplit split = splits.get(titleId);
+    return split == null ? TitleSplit.createWhole(findHomeShard(titleId)) : split;
+  }
+
+  RoutingTable withSplits(Map<Integer, TitleSplit> newSplits) {
+    return new RoutingTable(directory, newSplits, migration, createdShardCount);
+  }
+
   /** Returns the shard of a title while it is not split. */
   public int findHomeShard(int titleId) {
     return migration != null

@@ -35,12 +35,6 @@ final class ShardBalancer {
 
   private final Deque<Sample> window = new ArrayDeque<>();
   private final Map<Integer, Long> settledMsByShardId = new HashMap<>();
-  private final Map<Integer, Long> settledMsByTitleId = new HashMap<>();
-
-  /** Returns whether the title's joins may be those of viewers that this balancer has moved. */
-  boolean isMoving(int titleId, long nowMs) {
-    return nowMs < settledMsByTitleId.getOrDefault(titleId, nowMs);
-  }
 
   /** Call with each set of reports. Adds the moves that are due to {@code splits}. */
   void planMoves(
@@ -49,7 +43,6 @@ final class ShardBalancer {
       Map<Integer, TitleSplit> splits,
       long nowMs) {
     settledMsByShardId.values().removeIf(settledMs -> nowMs >= settledMs);
-    settledMsByTitleId.values().removeIf(settledMs -> nowMs >= settledMs);
     // While shards are added, the new ones are still filling.
     if (routing.migration() != null
         || routing.createdShardCount() > routing.directory().getShardCount()
@@ -153,7 +146,6 @@ final class ShardBalancer {
     } else {
       round.splits.put(titleId, split);
     }
-    settledMsByTitleId.put(titleId, round.nowMs + SETTLING_MS);
     settledMsByShardId.put(targetId, round.nowMs + SETTLING_MS);
     settledMsByShardId.put(sourceId, round.nowMs + SETTLING_MS);
   }

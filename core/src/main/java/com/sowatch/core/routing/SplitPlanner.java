@@ -50,6 +50,7 @@ public final class SplitPlanner {
   private static final int REBALANCE_DELAY_MS = 10_000;
 
   private final ShardBalancer balancer = new ShardBalancer();
+  private final MovingViewers movingViewers = new MovingViewers();
   private final Map<Integer, Long> coolSinceMs = new HashMap<>();
   private final Map<Integer, Long> unevenSinceMs = new HashMap<>();
 
@@ -84,10 +85,11 @@ public final class SplitPlanner {
     double sizeLimit = Math.max(MIN_SPLIT_VIEWER_COUNT, MAX_SHARE_OF_SHARD * meanSize);
     Map<Integer, TitleSplit> splits = new TreeMap<>(routing.splits());
     Map<Integer, Double> titleSizes = new HashMap<>();
+    Map<Integer, Double> growthShares = movingViewers.computeGrowthShares(loads, nowMs);
     Set<Integer> hotTitleIds = new HashSet<>();
     for (ShardLoad load : loads) {
       for (ShardLoad.TitleLoad title : load.titles()) {
-        double joinRate = balancer.isMoving(title.titleId(), nowMs) ? 0 : title.joinsPerSecond();
+        double joinRate = title.joinsPerSecond() * growthShares.getOrDefault(title.titleId(), 1.0);
         double size = title.getDemandCount() + joinRate * PREDICTION_SECONDS;
         titleSizes.merge(title.titleId(), size, Double::sum);
         if (size > sizeLimit && loads.size() > 1) {
@@ -136,6 +138,9 @@ public final class SplitPlanner {
       }
     }
     balancer.planMoves(routing, demands, splits, nowMs);
+    if (!splits.equals(routing.splits())) {
+      movingViewers.recordChange(routing, routing.withSplits(splits), loads, nowMs);
+    }
     return splits;
   }
 

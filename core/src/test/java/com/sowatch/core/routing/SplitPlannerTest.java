@@ -99,6 +99,23 @@ class SplitPlannerTest {
   }
 
   @Test
+  void joinsOfTheViewersThatASplitMovesDivideNoPartitionAgain() {
+    TitleSplit split = planSplits(Map.of(), 30_000, 0, 0).get(TITLE);
+    int newShardId = split.partitions().getLast().shardId();
+    List<Long> movedKeys = keys.stream().filter(key -> split.findShard(key) == newShardId).toList();
+    double joinRate = 30_000.0 * movedKeys.size() / keys.size() / 20;
+    var title = new ShardLoad.TitleLoad(TITLE, 8_000, joinRate, movedKeys);
+    List<ShardLoad> loads =
+        IntStream.range(0, SHARD_COUNT)
+            .mapToObj(
+                id -> new ShardLoad(id, 100_000, 0, id == newShardId ? List.of(title) : List.of()))
+            .toList();
+
+    assertThat(replanSplit(split, loads, 10_000)).isEqualTo(split);
+    assertThat(replanSplit(split, loads, 40_000)).as("as growth").isNotEqualTo(split);
+  }
+
+  @Test
   void crowdThatItsHomeShardRefusesIsSplit() {
     var title = new ShardLoad.TitleLoad(TITLE, 0, 0, keys, 40_000);
 
