@@ -207,6 +207,45 @@ class HolderIndexTest {
     assertThat(groups).containsExactly(10, 20, 30, 40);
   }
 
+  @Test
+  void scoresOnlyTheGroupsThatShareEnoughBitsToBeatTheLimit() {
+    var trie = new Trie();
+    for (int group = 0; group < 1_000; group++) {
+      trie.addHolder(group, List.of(PieceRanges.packRange(0, 0, 10)));
+    }
+    List<Integer> groups = new ArrayList<>();
+
+    trie.index.search(
+        trie.root,
+        501L << 47,
+        0,
+        1,
+        new HolderIndex.Visitor() {
+          @Override
+          public boolean visitRange(int holder, float score) {
+            return false;
+          }
+
+          @Override
+          public float scoreRange(int group, int endPiece) {
+            groups.add(group);
+            return 0;
+          }
+
+          @Override
+          public float getScoreLimit() {
+            return 1;
+          }
+
+          @Override
+          public int findMinSharedBitCount(float scoreLimit) {
+            return 14;
+          }
+        });
+
+    assertThat(groups).containsExactlyInAnyOrder(500, 501, 502, 503);
+  }
+
   private static List<Integer> listCoveringHolders(List<Holder> holders, int start) {
     return holders.stream()
         .flatMap(holder ->
