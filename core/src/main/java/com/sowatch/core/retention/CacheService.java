@@ -53,24 +53,32 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CacheService {
   /** Counting a viewer misses the cache several times, so most exchanges skip it. */
-  private static final int COUNT_INTERVAL_MS = 30_000;
+  private static final int COUNT_INTERVAL_MS = 90_000;
 
-  /** A new leader has counted too few copies and fetches until then. */
-  private static final int WARM_UP_MS = 2 * COUNT_INTERVAL_MS;
+  /** The interval while a new leader has counted too few copies and fetches. */
+  private static final int WARM_UP_COUNT_INTERVAL_MS = 30_000;
+
+  private static final int WARM_UP_MS = 2 * WARM_UP_COUNT_INTERVAL_MS;
+
+  /** A peer that is not dormant is no longer counted after this silence. */
+  private static final int SILENCE_TIMEOUT_MS = 60_000;
 
   /** Bounds what one viewer can add to a title's demand between two counts. */
-  private static final int MAX_FETCH_COUNT = 256;
+  private static final int MAX_FETCH_COUNT = 768;
 
   /** The same for what one report of a lease adds to the budget for copies. */
   private static final int MAX_DELIVERED_KIBIBYTES = 65_536;
 
   private static final int MAX_EXPIRIES_PER_TICK = 2_000;
 
+  /** Fetches decay over hours, so a pass over the titles may take minutes. */
+  private static final int SWEEP_INTERVAL_MS = 200;
+
   private static final RowLayout.Segment SEGMENT = MemberLayout.CACHE_SERVICE;
   private static final TimeColumn COUNT_DUE_MS = SEGMENT.addTime();
 
   /** The pieces of the fetched title since the last count. */
-  private static final IntColumn FETCH_COUNT = SEGMENT.addInt(9);
+  private static final IntColumn FETCH_COUNT = SEGMENT.addInt(10);
 
   private static final FlagColumn IS_MULTI_SLOT = SEGMENT.addFlag();
   private static final FlagColumn IS_EXPIRY_SCHEDULED = SEGMENT.addFlag();
@@ -103,6 +111,7 @@ public final class CacheService {
 
   private final LongArrayList countableRanges = new LongArrayList();
   private final long warmUpEndMs;
+  private long sweepDueMs = Rows.NEVER;
 
   public CacheService(
       int shardId,
@@ -328,7 +337,10 @@ public final class CacheService {
     });
     expiries.visitDueRows(nowMs, MAX_EXPIRIES_PER_TICK, peer -> forgetIfSilent(peer, nowMs));
     copyBudget.tick(nowMs);
-    counts.sweepTitles(nowMs);
+    if (nowMs >= sweepDueMs) {
+      sweepDueMs = nowMs + SWEEP_INTERVAL_MS;
+      counts.sweepTitles(nowMs);
+    }
     wakes.restoreSilentPeers(nowMs);
   }
 
@@ -404,7 +416,10 @@ public final class CacheService {
   }
 
   private void countViewer(int viewer, long nowMs) {
-    rows.set(viewer, COUNT_DUE_MS, nowMs + COUNT_INTERVAL_MS);
+    rows.set(
+        viewer,
+        COUNT_DUE_MS,
+        nowMs + (nowMs < warmUpEndMs ? WARM_UP_COUNT_INTERVAL_MS : COUNT_INTERVAL_MS));
     int ispId = locator.findIspId(viewer);
     Reachability reachability = records.getReachability(viewer);
     int titleId = playbacks.getFetchedTitleId(viewer);
@@ -455,7 +470,7 @@ public final class CacheService {
     return sessions.getLastExchangeMs(peer)
         + (records.isCacheOnly(peer)
             ? Timing.HOLDINGS_RETENTION_MS - Timing.STAMP_VALIDITY_MS
-            : 2 * COUNT_INTERVAL_MS);
+            : SILENCE_TIMEOUT_MS);
   }
 
   private void forgetIfSilent(int peer, long nowMs) {

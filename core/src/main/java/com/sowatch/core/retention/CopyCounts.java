@@ -21,7 +21,7 @@ final class CopyCounts {
   /** A tally without copies is dropped once its fetches have decayed below this. */
   private static final double NEGLIGIBLE_FETCH_COUNT = 100;
 
-  private static final int SWEPT_TITLES_PER_TICK = 2;
+  private static final int TITLES_PER_SWEEP = 2;
 
   /** Bounds the tallies of one peer's titles in one ISP. It suffices for a cache of about 1 TB. */
   private static final int MAX_PEER_BYTES = 256 << 10;
@@ -138,7 +138,7 @@ final class CopyCounts {
 
   /** Drops what is no longer held or fetched of a few more titles. */
   void sweepTitles(long nowMs) {
-    for (int i = 0; i < SWEPT_TITLES_PER_TICK && !sweepQueue.isEmpty(); i++) {
+    for (int i = 0; i < TITLES_PER_SWEEP && !sweepQueue.isEmpty(); i++) {
       TitleTallies title = sweepQueue.remove();
       int ispCount = title.byIspId.size();
       title
