@@ -3,6 +3,7 @@ package com.sowatch.core.assignment;
 import static com.sowatch.core.flat.Rows.NONE;
 
 import com.sowatch.core.Authenticator;
+import com.sowatch.core.hint.HintQueue;
 import com.sowatch.core.index.Swarm;
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.Availability;
@@ -56,6 +57,7 @@ public final class Assigner {
   private final Claims claims;
   private final Availability availability;
   private final RelayWindows relayWindows;
+  private final HintQueue hints;
   private final Ranker ranker;
   private final SourceSearch search;
   private final WindowPlanner windows;
@@ -86,6 +88,7 @@ public final class Assigner {
     claims = tables.claims;
     availability = tables.availability;
     relayWindows = tables.relayWindows;
+    hints = tables.hints;
     this.ranker = ranker;
     this.search = search;
     windows = ranker.getWindowPlanner();
@@ -125,7 +128,7 @@ public final class Assigner {
       int source = leases.getSource(lease);
       int endPiece = ranker.findEndPiece(source);
       if ((endPiece < demand.getEndPiece() && !isAboutToHold(source, demand))
-          || seekUpgrade(viewer, source, nowMs)) {
+          || seekUpgrade(viewer, source, hints.isAwaitingUpgrade(viewer), nowMs)) {
         return null;
       }
       extensions.add(new RangeExtension(leases.getId(lease), endPiece));
@@ -225,7 +228,7 @@ public final class Assigner {
       int source = leases.getSource(lease);
       if (leases.isForPlayback(lease)
           && availability.isListable(source, nowMs)
-          && seekUpgrade(viewer, source, nowMs)) {
+          && seekUpgrade(viewer, source, false, nowMs)) {
         return true;
       }
     }
@@ -354,17 +357,23 @@ public final class Assigner {
             firstPiece - demand.firstPiece());
   }
 
-  /** Returns whether a far better peer is free than a costly source, or else tries to claim one. */
-  private boolean seekUpgrade(int viewer, int source, long nowMs) {
+  /**
+   * Returns whether a far better peer is free than a costly source, or else tries to claim one.
+   *
+   * @param isAwaitingHint whether the {@link UpgradeFinder} has searched for every new peer
+   */
+  private boolean seekUpgrade(int viewer, int source, boolean isAwaitingHint, long nowMs) {
     float score = ranker.scoreSource(source);
     if (score <= Ranker.COSTLY_SCORE) {
       return false;
     }
-    if (search.findPeer(score - UPGRADE_MARGIN) != NONE) {
+    if (!isAwaitingHint && search.findPeer(score - UPGRADE_MARGIN) != NONE) {
       return true;
     }
     ranker.recordShortage(members.isServer(source));
-    broker.placeClaim(viewer, score, nowMs);
+    if (!isAwaitingHint) {
+      broker.placeClaim(viewer, score, nowMs);
+    }
     return false;
   }
 

@@ -67,14 +67,16 @@ public final class UpgradeFinder {
         }
       }
     }
-    Swarm swarm = swarms.getSwarm(demand.titleId());
     if (isCostly) {
-      swarm
-          .getOrAddUpgradeCandidates(rows)
-          .putViewer(
-              viewer, demand, locator.findIspId(viewer), hasServer, nowMs, hints.getDueMs(viewer));
-    } else {
-      UpgradeCandidates candidates = swarm.findUpgradeCandidates();
+      UpgradeCandidates candidates =
+          swarms.getSwarm(demand.titleId()).getOrAddUpgradeCandidates(rows);
+      hints.setAwaitingUpgrade(
+          viewer,
+          candidates.tryPutViewer(
+              viewer, demand, locator.findIspId(viewer), hasServer, nowMs, hints.getDueMs(viewer)));
+    } else if (hints.isAwaitingUpgrade(viewer)) {
+      hints.setAwaitingUpgrade(viewer, false);
+      UpgradeCandidates candidates = swarms.getSwarm(demand.titleId()).findUpgradeCandidates();
       if (candidates != null) {
         candidates.removeViewer(viewer);
       }
@@ -130,6 +132,8 @@ public final class UpgradeFinder {
       Demand demand = candidates.predictDemand(index, titleId, nowMs);
       if (listService.seekUpgrade(viewer, demand, swarm, nowMs)) {
         hints.addHint(viewer, nowMs);
+        hints.setAwaitingUpgrade(viewer, false);
+        candidates.removeViewer(viewer);
         return true;
       }
       if (!availability.hasFreeSlot(peer) && !claims.isClaimable(peer, nowMs)) {

@@ -3,6 +3,7 @@ package com.sowatch.core.hint;
 import static com.sowatch.core.flat.Rows.NEVER;
 
 import com.sowatch.core.Batch;
+import com.sowatch.core.flat.FlagColumn;
 import com.sowatch.core.flat.Rows;
 import com.sowatch.core.flat.TimeColumn;
 import com.sowatch.core.member.MemberLayout;
@@ -13,7 +14,7 @@ import java.util.List;
 
 /**
  * Sends a member at most one hint between two of its exchanges, within the shard's budget. A hint
- * beyond the budget is dropped, since the member's heartbeat finds the same a little later.
+ * beyond the budget is dropped, since the member's refresh finds the same later.
  */
 public final class HintQueue {
   /** With a burst of one second, no 5 s exceed 0.02 hints a viewer and second. */
@@ -27,6 +28,8 @@ public final class HintQueue {
 
   /** When the member's next exchange is due; never if it is to get no hint. */
   private static final TimeColumn DUE_MS = MemberLayout.HINT_QUEUE.addTime();
+
+  private static final FlagColumn IS_AWAITING_UPGRADE = MemberLayout.HINT_QUEUE.addFlag();
 
   private final int shardId;
   private final Rows rows;
@@ -75,11 +78,21 @@ public final class HintQueue {
     return nowMs + MIN_ADVANCE_MS < getDueMs(member);
   }
 
+  /** Returns whether the viewer is among the {@link UpgradeCandidates}, and has got no hint yet. */
+  public boolean isAwaitingUpgrade(int viewer) {
+    return rows.get(viewer, IS_AWAITING_UPGRADE);
+  }
+
+  public void setAwaitingUpgrade(int viewer, boolean isAwaiting) {
+    rows.set(viewer, IS_AWAITING_UPGRADE, isAwaiting);
+  }
+
   /** Asks {@code member} for an exchange, if that is useful and the budget allows it. */
   public void addHint(int member, long nowMs) {
     if (hasBudget() && isHintUseful(member, nowMs)) {
       tokenCount--;
       allowHint(member, NEVER);
+      setAwaitingUpgrade(member, false);
       var hint =
           new Hint(shardId, sessions.getIncarnation(member), sessions.getLastSequence(member));
       hints.add(new Batch.AddressedNotice(sessions.getSender(member), hint));

@@ -68,13 +68,16 @@ public final class UpgradeCandidates {
     this.rows = rows;
   }
 
-  /** Adds {@code viewer} or replaces its entry. {@code demand} is that of its current exchange. */
-  public void putViewer(
+  /**
+   * Adds {@code viewer} or replaces its entry, unless the table is full. {@code demand} is that of
+   * its current exchange.
+   */
+  public boolean tryPutViewer(
       int viewer, Demand demand, int ispId, boolean hasServer, long nowMs, long expiryMs) {
     int index = findIndex(viewer);
     if (index < 0) {
       if (count == keys.length && !tryMakeRoom(nowMs)) {
-        return;
+        return false;
       }
       index = count++;
     }
@@ -89,6 +92,7 @@ public final class UpgradeCandidates {
             2 * ispId + (hasServer ? 1 : 0),
             demand.firstPiece(),
             Math.min(lastPiece + 1, Limits.MAX_PIECE_COUNT));
+    return true;
   }
 
   public void removeViewer(int viewer) {

@@ -32,7 +32,7 @@ public final class MemberLayout {
   public static final RowLayout.Segment RELAY_INDEX = ROW.addSegment(2);
   public static final RowLayout.Segment SESSION_GUARD = ROW.addSegment(1);
   public static final RowLayout.Segment CONTACT_MONITOR = ROW.addSegment(2);
-  public static final RowLayout.Segment HINT_QUEUE = ROW.addSegment(1);
+  public static final RowLayout.Segment HINT_QUEUE = ROW.addSegment(2);
   public static final RowLayout.Segment UPGRADE_CANDIDATES = ROW.addSegment(1);
   public static final RowLayout.Segment LARGE_RECORD_LIMITER = ROW.addSegment(1);
   public static final RowLayout.Segment LEASES = ROW.addSegment(1);
