@@ -275,8 +275,8 @@ public final class CacheService {
   }
 
   /** Call after the ranker has answered {@code demand}. */
-  public void planWake(int viewer, Purpose purpose, Demand demand, long nowMs) {
-    wakes.planWake(viewer, purpose, demand, nowMs);
+  public void planWake(int viewer, Demand demand, long nowMs) {
+    wakes.planWake(viewer, demand, nowMs);
   }
 
   public List<WakeRequest> takeWakeRequests() {

@@ -3,7 +3,6 @@ package com.sowatch.core.retention;
 import static com.sowatch.core.flat.Rows.NEVER;
 import static com.sowatch.core.flat.Rows.NONE;
 
-import com.sowatch.core.flat.FlagColumn;
 import com.sowatch.core.flat.IntColumn;
 import com.sowatch.core.flat.RowLayout;
 import com.sowatch.core.flat.Rows;
@@ -20,7 +19,6 @@ import com.sowatch.core.ranking.SourceSearch;
 import com.sowatch.core.state.MemberTables;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Limits;
-import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,9 +60,6 @@ final class WakePlanner {
 
   private static final RowLayout.Segment SEGMENT = MemberLayout.WAKE_PLANNER;
   private static final TimeColumn SEARCH_DUE_MS = SEGMENT.addTime();
-
-  /** Whether the viewer's latest search found no dormant holder. */
-  private static final FlagColumn LACKS_HOLDER = SEGMENT.addFlag();
 
   // A woken peer keeps a slot for the shard until then, or until it has a lease.
   private static final TimeColumn NEEDED_UNTIL_MS = SEGMENT.addTime();
@@ -118,30 +113,22 @@ final class WakePlanner {
   }
 
   /** Call after the ranker has answered {@code demand}. */
-  void planWake(int viewer, Purpose purpose, Demand demand, long nowMs) {
+  void planWake(int viewer, Demand demand, long nowMs) {
     if (nowMs < rows.get(viewer, SEARCH_DUE_MS)
-        || (rows.get(viewer, LACKS_HOLDER)
-            && !purpose.isListRequest()
-            && !ranker.isRelayMissing())) {
+        || !(dormant.containsTitle(demand.titleId()) || ranker.isRelayMissing())) {
       return;
     }
     int piece = findUncoveredPiece(viewer, demand);
-    rows.set(viewer, LACKS_HOLDER, false);
-    if (piece < 0
-        || piece + MIN_PIECE_COUNT > Limits.MAX_PIECE_COUNT
-        || !(ranker.isRelayMissing() || dormant.containsTitle(demand.titleId()))) {
+    if (piece < 0 || piece + MIN_PIECE_COUNT > Limits.MAX_PIECE_COUNT) {
       return;
     }
     rows.set(viewer, SEARCH_DUE_MS, nowMs + SEARCH_INTERVAL_MS);
     float score = findLeasedScore(viewer, demand, piece);
-    if (score <= Ranker.COSTLY_SCORE) {
-      return;
-    }
     // Few viewers have a dormant holder, so only those search the other peers.
-    if (!ranker.isRelayMissing()
-        && !dormant.containsHolder(
-            viewer, demand.titleId(), piece, piece + MIN_PIECE_COUNT, score - WAKE_MARGIN)) {
-      rows.set(viewer, LACKS_HOLDER, true);
+    if (score <= Ranker.COSTLY_SCORE
+        || !(ranker.isRelayMissing()
+            || dormant.containsHolder(
+                viewer, demand.titleId(), piece, piece + MIN_PIECE_COUNT, score - WAKE_MARGIN))) {
       return;
     }
     score = Math.min(score, search.findPeerScore(piece, score));

@@ -204,7 +204,7 @@ final class ExchangeProcessor {
     ListService.Answer answer =
         services.listService.answerDemand(viewer, exchange.purpose(), demand, swarm, nowMs);
     if (answer.refusal() == null) {
-      services.caches.planWake(viewer, exchange.purpose(), demand, nowMs);
+      services.caches.planWake(viewer, demand, nowMs);
     }
     boolean isNoSource =
         answer.refusal() != null && answer.refusal().reason() == RefusalReason.NO_SOURCE;
@@ -214,7 +214,7 @@ final class ExchangeProcessor {
           : answer;
     }
     if (isNoSource) {
-      services.caches.planWake(viewer, exchange.purpose(), demand, nowMs);
+      services.caches.planWake(viewer, demand, nowMs);
       return answer.withOriginAdvice();
     }
     // Each heartbeat that finds no source renews the advice, so the viewer sends nothing else.
