@@ -1,13 +1,16 @@
 package com.sowatch.core.routing;
 
+import com.google.common.primitives.ImmutableDoubleArray;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Moves titles and partitions from the shards with the most demand to those with the least. Hashing
@@ -31,7 +34,7 @@ final class ShardBalancer {
   private static final int SETTLING_MS = 45_000;
 
   /** {@code ratios} has each shard's size over the mean, by shard id. */
-  private record Sample(long timeMs, double[] ratios) {}
+  private record Sample(long timeMs, ImmutableDoubleArray ratios) {}
 
   private final Deque<Sample> window = new ArrayDeque<>();
   private final Map<Integer, Long> settledMsByShardId = new HashMap<>();
@@ -46,7 +49,7 @@ final class ShardBalancer {
     // While shards are added, the new ones are still filling.
     if (routing.migration() != null
         || routing.createdShardCount() > routing.directory().getShardCount()
-        || (!window.isEmpty() && window.element().ratios.length != routing.createdShardCount())) {
+        || (!window.isEmpty() && window.element().ratios.length() != routing.createdShardCount())) {
       window.clear();
       return;
     }
@@ -57,7 +60,7 @@ final class ShardBalancer {
         Math.max(1, demands.stream().mapToDouble(ShardDemand::size).average().orElse(0));
     double[] ratios = new double[demands.size()];
     demands.forEach(demand -> ratios[demand.getShardId()] = demand.size() / meanSize);
-    window.add(new Sample(nowMs, ratios));
+    window.add(new Sample(nowMs, ImmutableDoubleArray.copyOf(ratios)));
     if (nowMs - window.element().timeMs < WINDOW_MS) {
       return;
     }
@@ -66,8 +69,8 @@ final class ShardBalancer {
     double[] maxRatios = ratios.clone();
     for (Sample sample : window) {
       for (int shardId = 0; shardId < ratios.length; shardId++) {
-        minRatios[shardId] = Math.min(minRatios[shardId], sample.ratios[shardId]);
-        maxRatios[shardId] = Math.max(maxRatios[shardId], sample.ratios[shardId]);
+        minRatios[shardId] = Math.min(minRatios[shardId], sample.ratios.get(shardId));
+        maxRatios[shardId] = Math.max(maxRatios[shardId], sample.ratios.get(shardId));
       }
     }
     window.removeIf(sample -> nowMs - sample.timeMs >= WINDOW_MS);
@@ -75,12 +78,11 @@ final class ShardBalancer {
         demands.stream()
             .filter(each -> !settledMsByShardId.containsKey(each.getShardId()))
             .toList();
-    List<Integer> targetIds =
-        settled.stream()
-            .filter(each -> each.utilization() < ShardDemand.HIGH_UTILIZATION)
-            .map(ShardDemand::getShardId)
-            .toList();
-    var round = new Round(routing, splits, meanSize, targetIds, maxRatios, nowMs);
+    Map<Integer, Double> targetRatios = new TreeMap<>();
+    settled.stream()
+        .filter(each -> each.utilization() < ShardDemand.HIGH_UTILIZATION)
+        .forEach(each -> targetRatios.put(each.getShardId(), maxRatios[each.getShardId()]));
+    var round = new Round(routing, splits, meanSize, targetRatios, nowMs);
     settled.stream()
         .filter(each -> each.size() >= MIN_SHARD_VIEWER_COUNT)
         .filter(each -> each.utilization() >= MIN_UTILIZATION)
@@ -94,8 +96,7 @@ final class ShardBalancer {
       RoutingTable routing,
       Map<Integer, TitleSplit> splits,
       double meanSize,
-      List<Integer> targetIds,
-      double[] targetRatios,
+      Map<Integer, Double> targetRatios,
       long nowMs) {
     TitleSplit getSplit(int titleId) {
       return splits.getOrDefault(titleId, TitleSplit.createWhole(routing.findHomeShard(titleId)));
@@ -114,14 +115,11 @@ final class ShardBalancer {
         !round.getSplit(title.titleId()).containsShard(sourceId)
             || round.computeShare(title) < MIN_MOVED_SHARE);
     double ratio = sourceRatio;
-    while (ratio > 1 + (MAX_SHARD_RATIO - 1) / 2 && !round.targetIds.isEmpty()) {
-      int targetId =
-          round.targetIds.stream()
-              .min(Comparator.comparingDouble(id -> round.targetRatios[id]))
-              .orElseThrow();
+    while (ratio > 1 + (MAX_SHARD_RATIO - 1) / 2 && !round.targetRatios.isEmpty()) {
+      var target = Collections.min(round.targetRatios.entrySet(), Map.Entry.comparingByValue());
+      int targetId = target.getKey();
       // A larger title would make the target a source, or about as large as the source was.
-      double maxShare =
-          Math.min(ratio - MIN_MOVED_SHARE, MAX_SHARD_RATIO) - round.targetRatios[targetId];
+      double maxShare = Math.min(ratio - MIN_MOVED_SHARE, MAX_SHARD_RATIO) - target.getValue();
       double excessShare = (ratio - 1) / source.sizePerViewer();
       Optional<ShardLoad.TitleLoad> best =
           candidates.stream()
@@ -134,7 +132,7 @@ final class ShardBalancer {
       }
       candidates.remove(best.get());
       ratio -= round.computeShare(best.get()) * source.sizePerViewer();
-      round.targetRatios[targetId] += round.computeShare(best.get());
+      target.setValue(target.getValue() + round.computeShare(best.get()));
       moveTitle(best.get().titleId(), sourceId, targetId, round);
     }
   }
