@@ -343,7 +343,8 @@ class RecoveryTest extends ClusterFixture {
     cluster.eraseDisk(1);
     cluster.unblockTraffic();
 
-    cluster.startNodes(1, 2, 3);
+    // Before node 3 is up, the others may recover as members {1, 2}, and drop the change.
+    cluster.startNodes(3, 1, 2);
 
     cluster.commitEntries(1);
     cluster.waitForConvergence(1, 2, 3);
