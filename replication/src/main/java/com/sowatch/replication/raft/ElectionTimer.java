@@ -13,6 +13,9 @@ import java.util.function.BooleanSupplier;
 final class ElectionTimer {
   private static final int EXTENSION_DIVISOR = 4;
 
+  /** A leader then wakes as rarely as a follower that hears its leader. */
+  private static final int LEADER_INTERVAL_FACTOR = 4;
+
   private final JraftNode node;
   private final FailureDetector detector;
   private final ElectionBackoff backoff;
@@ -33,8 +36,13 @@ final class ElectionTimer {
         node.handleElectionTimeout();
       }
       long delayNanos = detector.getRemainingDelayNanos();
-      if (node.isFollower() ? delayNanos > 0 : node.getNode().isLeader(false)) {
+      boolean isLeader = node.getNode().isLeader(false);
+      if (isLeader || (node.isFollower() && delayNanos > 0)) {
         backoff.recordLeader();
+      }
+      if (isLeader) {
+        // If it steps down, its followers grant no pre-vote before their own, longer timeout.
+        delayNanos = LEADER_INTERVAL_FACTOR * minRetryNanos;
       }
       // A starved process's probes would take the CPU time that its leader's messages need.
       long retryNanos =
