@@ -30,7 +30,7 @@ final class FollowerTraffic {
     // With the heartbeat interval, this stays below the silence after which a follower probes.
     heartbeatSubstituteNanos =
         Math.min(
-            electionTimeout.toNanos() / 10,
+            electionTimeout.toNanos() / 8,
             TimeUnit.MILLISECONDS.toNanos(JraftNode.MAX_HEARTBEAT_INTERVAL_MILLIS));
     commitIntervalNanos = electionTimeout.toNanos() / 2;
     this.timer = timer;

@@ -30,7 +30,7 @@ class FollowerTrafficTest {
       advanceTime(40);
       traffic.recordAcceptedAppend(TERM, nowNanos);
     }
-    advanceTime(49);
+    advanceTime(62);
     assertThat(resumptionCount).isZero();
 
     advanceTime(1);
@@ -49,7 +49,7 @@ class FollowerTrafficTest {
     advanceTime(45);
 
     traffic.recordAcceptedAppend(TERM, sendNanos);
-    advanceTime(5);
+    advanceTime(18);
 
     assertThat(resumptionCount).isOne();
   }
@@ -59,7 +59,7 @@ class FollowerTrafficTest {
     traffic.recordAcceptedAppend(TERM, nowNanos);
     assertThat(trySuspendHeartbeats(TERM + 1)).isFalse();
 
-    advanceTime(50);
+    advanceTime(63);
 
     assertThat(trySuspendHeartbeats(TERM)).isFalse();
   }
