@@ -26,14 +26,20 @@ final class OpenedRequest implements ClientRequest {
   long receivedMs;
 
   OpenedRequest(
-      AuthenticRequest content, Token token, int shardId, KeyRing keyRing, SealedRequest datagram) {
+      AuthenticRequest content,
+      Token token,
+      int shardId,
+      KeyRing keyRing,
+      Endpoint origin,
+      LocalEndpoint destination,
+      int length) {
     this.content = content;
     this.token = token;
     this.shardId = shardId;
     this.keyRing = keyRing;
-    origin = datagram.getOrigin();
-    destination = datagram.getDestination();
-    length = datagram.content.remaining();
+    this.origin = origin;
+    this.destination = destination;
+    this.length = length;
   }
 
   @Override

@@ -8,13 +8,21 @@ import java.io.IOException;
 
 /** Receives and opens a port's datagrams for serving threads that are busy, or that share it. */
 final class ReceiverThread implements SocketLoop.Reader, AutoCloseable {
-  /** Adds half as much to a request's latency, for about 1% of a core in wake-ups. */
-  private static final int READ_PAUSE_MS = 3;
+  /** A pause collects about this many datagrams, which then cost five times their wake-up. */
+  private static final int TARGET_READ_COUNT = 128;
+
+  // A pause adds half of its length to a request's latency.
+  private static final int MIN_PAUSE_MS = 2;
+  private static final int MAX_PAUSE_MS = 10;
 
   private static final int MAX_READ_COUNT = ShardRuntime.MAX_READ_COUNT / 4;
 
   private final RequestReceiver receiver;
   private final SocketLoop loop;
+  private int pauseMs = MAX_PAUSE_MS;
+
+  /** Since the previous pause. */
+  private long readCount;
 
   /** The thread reads nothing until {@link #setSocketReader}. */
   ReceiverThread(NodeState node, String name, PortThreads port) throws IOException {
@@ -44,8 +52,12 @@ final class ReceiverThread implements SocketLoop.Reader, AutoCloseable {
   public void finishRead(boolean areSocketsEmpty) {
     receiver.flush();
     if (areSocketsEmpty) {
+      pauseMs =
+          Math.clamp(
+              pauseMs * TARGET_READ_COUNT / Math.max(1, readCount), MIN_PAUSE_MS, MAX_PAUSE_MS);
+      readCount = 0;
       loop.setReading(false);
-      loop.scheduleTask(() -> loop.setReading(true), READ_PAUSE_MS);
+      loop.scheduleTask(() -> loop.setReading(true), pauseMs);
     }
   }
 
@@ -56,6 +68,7 @@ final class ReceiverThread implements SocketLoop.Reader, AutoCloseable {
   }
 
   private void forwardDatagram(SealedRequest datagram) {
+    readCount++;
     OpenedRequest request = receiver.openRequest(datagram, KeyCache.EMPTY);
     if (request != null) {
       receiver.forwardRequest(request, null);

@@ -100,13 +100,11 @@ final class RequestReceiver {
     }
     switch (opened) {
       case AuthorizedExchange request -> {
-        Token token = request.getCredential().token();
-        int shardId = request.getExchange().shardId();
-        return new OpenedRequest(opened, token, shardId, keys.getKeyRing(), datagram);
+        return createRequest(
+            opened, request.getCredential(), request.getExchange().shardId(), datagram);
       }
       case AuthenticSignal(Credential credential, Signal signal) -> {
-        return new OpenedRequest(
-            opened, credential.token(), signal.getShardId(), keys.getKeyRing(), datagram);
+        return createRequest(opened, credential, signal.getShardId(), datagram);
       }
       case AuthorizedQuery(Credential credential, TitleStateQuery query) -> {
         boolean isStale = node.isPolicyStale();
@@ -152,6 +150,18 @@ final class RequestReceiver {
       forwardedRequests.clear();
     }
     writer.flush();
+  }
+
+  private OpenedRequest createRequest(
+      AuthenticRequest content, Credential credential, int shardId, SealedRequest datagram) {
+    return new OpenedRequest(
+        content,
+        credential.token(),
+        shardId,
+        keys.getKeyRing(),
+        datagram.getOrigin(),
+        datagram.getDestination(),
+        datagram.content.remaining());
   }
 
   private boolean tryRemoveTrailer(SealedRequest datagram, long nowEpochSecond) {
