@@ -112,6 +112,7 @@ public final class CacheService {
   private final LongArrayList countableRanges = new LongArrayList();
   private final long warmUpEndMs;
   private long sweepDueMs = Rows.NEVER;
+  private boolean isSuspended;
 
   public CacheService(
       int shardId,
@@ -213,6 +214,11 @@ public final class CacheService {
     }
   }
 
+  /** An overloaded tracker wakes no peer and orders no copy, since each adds a link's exchanges. */
+  public void setSuspended(boolean newIsSuspended) {
+    isSuspended = newIsSuspended;
+  }
+
   /** Returns whether a copier's demand may be answered. */
   public boolean isCopyAllowed() {
     return copyBudget.canContinue();
@@ -276,7 +282,9 @@ public final class CacheService {
 
   /** Call after the ranker has answered {@code demand}. */
   public void planWake(int viewer, Demand demand, long nowMs) {
-    wakes.planWake(viewer, demand, nowMs);
+    if (!isSuspended) {
+      wakes.planWake(viewer, demand, nowMs);
+    }
   }
 
   public List<WakeRequest> takeWakeRequests() {
@@ -393,7 +401,7 @@ public final class CacheService {
   /** Repeats the peer's order until it starts, since a reply may be lost. */
   private @Nullable RetentionValue takeCopyOrder(int peer, long nowMs) {
     RetentionValue order = copyOrders.get(peer);
-    if (order == null && copyBudget.canOrder() && isCountable(peer)) {
+    if (order == null && !isSuspended && copyBudget.canOrder() && isCountable(peer)) {
       boolean isOpen = records.getReachability(peer) == Reachability.OPEN;
       order =
           copies.findOrder(peer, counted.getIspId(peer), isOpen, copyBudget.getThreshold(), nowMs);

@@ -352,6 +352,7 @@ public final class Shard {
   public void setQueueMs(int queueMs) {
     services.scheduler.setQueueMs(queueMs);
     tables.hints.setSuspended(queueMs > 0);
+    services.caches.setSuspended(queueMs > 0);
   }
 
   /** Returns the load since the previous call. Call about every second. */
