@@ -20,6 +20,11 @@ public record Admission(
   static final Admission OPEN =
       new Admission(0, 0, Integer.MAX_VALUE, Pacer.MIN_JOINS_PER_SECOND, 0, 0);
 
+  /** Returns whether there is capacity to spare. */
+  boolean isOpen() {
+    return joinAllowance > 0 && queueMs == 0;
+  }
+
   /** With one pace for all, the viewers of a cycle would return together in every round. */
   int computePaceMs(int exchangeIndex) {
     return paceMs == 0 ? 0 : (int) Math.min(paceMs + exchangeIndex * paceStepMs, Pacer.MAX_PACE_MS);

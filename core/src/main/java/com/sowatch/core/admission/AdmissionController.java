@@ -82,6 +82,9 @@ public final class AdmissionController {
   /** Until then, the clients of a shard that this thread has led still come here first. */
   private long redirectEndMs = Long.MIN_VALUE;
 
+  /** Until then, a new leader's burst and cold code say nothing about its lasting load. */
+  private long takeoverEndMs = Long.MIN_VALUE;
+
   // The first and the latest of a series of registrations that exceeded the allowance.
   private long excessStartMs;
   private long lastExcessMs = Long.MIN_VALUE;
@@ -238,6 +241,10 @@ public final class AdmissionController {
     }
   }
 
+  public void recordLeadershipStart(long nowMs) {
+    takeoverEndMs = nowMs + REDIRECT_MS;
+  }
+
   public void recordLeadershipEnd(long nowMs) {
     redirectEndMs = nowMs + REDIRECT_MS;
   }
@@ -263,10 +270,10 @@ public final class AdmissionController {
     double capacity = USABLE_BUSY_MS_PER_SECOND / meter.getRequestCostMs();
     Admission own = pacer.addSample(sample, capacity, isSaturated, nowMs);
     history.addSample(capacity, nowMs);
-    reserve.addSample(
-        sample, pacer.getPollsPerExchange(), own.joinAllowance() > 0 && own.queueMs() == 0, nowMs);
+    boolean isRefilling = own.isOpen() || nowMs < takeoverEndMs;
+    reserve.addSample(sample, pacer.getPollsPerExchange(), isRefilling, nowMs);
     // A join adds load for minutes, so it waits for a lasting shortage, not for a slow second.
-    if (pacer.getMeanRate() < Pacer.JOIN_LOAD * history.getPeak()) {
+    if (nowMs < takeoverEndMs || pacer.getMeanRate() < Pacer.JOIN_LOAD * history.getPeak()) {
       own = reserve.addJoins(own);
     }
     if (isSaturated) {

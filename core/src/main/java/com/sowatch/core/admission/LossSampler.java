@@ -14,6 +14,9 @@ final class LossSampler {
   /** By a hash of the link, that hash plus the time of the link's latest urgent exchange. */
   private final long[] arrivalKeys = new long[1 << 14];
 
+  /** The low bits of that exchange's sequence. */
+  private final short[] sequences = new short[arrivalKeys.length];
+
   private final RetryQuota viewerQuota;
 
   LossSampler(RetryQuota viewerQuota) {
@@ -34,8 +37,10 @@ final class LossSampler {
     int index = (int) (hash >>> 32) & (arrivalKeys.length - 1);
     long gapMs = hash + nowMs - arrivalKeys[index];
     arrivalKeys[index] = hash + nowMs;
+    boolean isCopy = sequences[index] == (short) exchange.sequence();
+    sequences[index] = (short) exchange.sequence();
     // If the previous datagram arrived, its reply was late or lost, or the sender is lying.
-    if ((gapMs < 0 || gapMs > REPETITION_MS)
+    if ((gapMs < 0 || gapMs > (isCopy ? Timing.REPLY_TIMEOUT_MS : REPETITION_MS))
         && (isServer || viewerQuota.trySampleExchange(peerId, exchange.isRetry(), nowMs))) {
       sample.urgentCount++;
       sample.retryCount += exchange.isRetry() ? 1 : 0;

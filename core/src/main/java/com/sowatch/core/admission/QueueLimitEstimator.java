@@ -9,8 +9,8 @@ import java.util.Set;
  * journal/hidden-queue.md.
  *
  * <p>The queue stands if every server's datagrams are late, and viewers' echoes do not contradict
- * that. The received rate is then the device's. Afterwards the estimate grows, the more slowly the
- * more often the same rate has been found.
+ * that. The received rate is then the device's. Afterwards the estimate grows until it is
+ * forgotten, or a queue forms again.
  */
 final class QueueLimitEstimator {
   /** Well above the time for which a socket stays unread. */
@@ -30,23 +30,18 @@ final class QueueLimitEstimator {
   /** Of the device's rate. The rest drains the queue. */
   private static final double USABLE_SHARE = 0.9;
 
-  private static final int MIN_DOUBLING_MS = 10_000;
-  private static final int MAX_DOUBLING_MS = 90_000;
+  /** A pace acts about 10 s late, so a faster growth fills the queue for seconds. */
+  private static final int DOUBLING_MS = 45_000;
 
-  /** Two rates differ if they are this far apart. */
-  private static final double TOLERANCE = 0.15;
-
-  /** A queue that forms sooner than this after the last one has the same cause. */
-  private static final int MIN_RECURRENCE_MS = 5_000;
+  /** A rate of this many times the limit shows that the device has only stalled. */
+  private static final double RECOVERY_FACTOR = 1.3;
 
   /** A limit of this many times the measured rate has no effect, and is forgotten. */
-  private static final int MAX_HEADROOM = 8;
+  private static final int MAX_HEADROOM = 3;
 
   private final MovingRate received = new MovingRate(500);
   private double limit = Double.POSITIVE_INFINITY;
   private double measuredRate;
-  private long measuredMs;
-  private double doublingMs = MIN_DOUBLING_MS;
   private int delayMs;
   private long updatedMs;
 
@@ -112,14 +107,10 @@ final class QueueLimitEstimator {
     }
     received.addEvents(sample.exchangeCount, elapsedMs);
     if (delayMs == 0) {
-      limit =
-          limit < MAX_HEADROOM * measuredRate
-              ? limit * StrictMath.pow(2, elapsedMs / doublingMs)
-              : Double.POSITIVE_INFINITY;
-    }
-    // The device has recovered from a stall, and has passed what waited.
-    if (received.getPerSecond() > (1 + 2 * TOLERANCE) * limit && delayMs == 0) {
-      limit = Double.POSITIVE_INFINITY;
+      limit *= StrictMath.pow(2, (double) elapsedMs / DOUBLING_MS);
+      if (received.getPerSecond() > RECOVERY_FACTOR * limit || limit > MAX_HEADROOM * measuredRate) {
+        limit = Double.POSITIVE_INFINITY;
+      }
     }
   }
 
@@ -138,17 +129,8 @@ final class QueueLimitEstimator {
       delayMs = 0;
       return;
     }
-    if (nowMs - measuredMs >= MIN_RECURRENCE_MS) {
-      boolean isSameRate = Double.isFinite(limit) && Math.abs(rate / measuredRate - 1) < TOLERANCE;
-      doublingMs = isSameRate ? Math.min(3 * doublingMs, MAX_DOUBLING_MS) : MIN_DOUBLING_MS;
-    } else if (rate > (1 + 2 * TOLERANCE) * measuredRate) {
-      doublingMs = MIN_DOUBLING_MS;
-    } else {
-      doublingMs = Math.min(doublingMs + 3 * (nowMs - measuredMs), MAX_DOUBLING_MS);
-    }
     delayMs = suspectedDelayMs;
     measuredRate = rate;
-    measuredMs = nowMs;
     limit = USABLE_SHARE * rate;
   }
 

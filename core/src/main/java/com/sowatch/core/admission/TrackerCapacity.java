@@ -84,10 +84,11 @@ public final class TrackerCapacity {
     if (admission.paceMs() > 0) {
       estimator.recordPace();
     }
-    boolean isUnproven = estimator.isLimitUnproven() || queueEstimator.getLimit() == limit;
     boolean isRefilling =
-        !isUnproven || Double.isInfinite(limit) || estimator.areServersUnaffected();
+        (!estimator.isLimitUnproven() || estimator.areServersUnaffected())
+            && (Double.isInfinite(queueEstimator.getLimit()) || admission.isOpen());
     reserve.addSample(sample, pacer.getPollsPerExchange(), isRefilling, nowMs);
+    boolean isUnproven = estimator.isLimitUnproven() || queueEstimator.getLimit() == limit;
     return isUnproven && limit < Pacer.JOIN_LOAD * fixedLimit
         ? reserve.addJoins(admission)
         : admission;

@@ -139,6 +139,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
             .sorted(Comparator.comparingInt(each -> each.shardId))
             .toArray(ShardLeader[]::new);
     long nowMs = scheduler.readMs();
+    admission.recordLeadershipStart(nowMs);
     if (leaders.length == 1) {
       loadPublishedMs = nowMs;
     }
