@@ -193,7 +193,9 @@ public final class ShardLeader {
         openedMs = nowMs;
       }
       if (sender.getRole() != Role.SERVER) {
-        runtime.admission.recordInterval(reply.acknowledgement().intervalMs());
+        reply =
+            reply.withPace(
+                runtime.admission.recordInterval(reply.acknowledgement().intervalMs(), paceMs));
       }
       if (mayBeRepeated) {
         pendingExchanges.addExchange(sender.getPeerId(), exchange);
