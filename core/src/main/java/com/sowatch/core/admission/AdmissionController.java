@@ -168,13 +168,9 @@ public final class AdmissionController {
   }
 
   /** Call with the interval of each acknowledgement to a viewer. */
-  public int recordInterval(int intervalMs, int paceMs) {
-    paceMs =
-        Math.max(paceMs, Math.max(pacer.findPaceMs(intervalMs), node.pacer.findPaceMs(intervalMs)));
-    sample.returnDelaysMs.addInt(Math.max(intervalMs, paceMs));
+  public void recordInterval(int intervalMs) {
     sample.intervalCount++;
     sample.intervalSumMs += intervalMs;
-    return paceMs;
   }
 
   /** Call for each authenticated exchange, also for one of a shard that is led elsewhere. */

@@ -21,6 +21,7 @@ final class Pacer {
   // Shares of the capacity.
   private static final double MEMBER_LOAD = 0.975;
   static final double JOIN_LOAD = 0.9;
+  private static final double IDLE_LOAD = 0.2;
 
   /** Under a short pace, viewers that leave are replaced at up to this share of the capacity. */
   private static final double REPLACEMENT_LOAD = 0.02;
@@ -34,26 +35,43 @@ final class Pacer {
   /** A join also stands for its heartbeats, which arrive only seconds later. */
   private static final int JOIN_WEIGHT = 2;
 
-  /** While the resource is saturated, the target falls by this share of it in each second. */
-  private static final double BACKOFF_SHARE = 0.02;
+  /**
+   * While the resource is saturated, the queue grows by this share of an unpaced round in each
+   * round. From the third round on it grows faster, since the demand is then still rising.
+   */
+  private static final double BACKOFF_SHARE = 0.175;
 
-  private static final double MAX_BACKOFF = 0.4;
+  /** A smaller rise of the capacity may be noise of its measurement. */
+  private static final double MIN_CAPACITY_RISE = 1.25;
 
-  /** A backlog up to this long is a burst, and has no effect. */
+  /** A queue up to this long is a burst, and has no effect. */
   static final int BURST_MS = 1_000;
 
-  /** A backlog of this length starts a pace. A shorter one stops the joins and optional work. */
-  private static final int MIN_PACED_BACKLOG_MS = 1_500;
+  /** A higher demand over the capacity is more likely the error of a cold start's measurement. */
+  private static final int MAX_ROUND_LOAD = 4;
+
+  /** This queue stops the joins and slows the peers without a demand, but paces nobody. */
+  private static final int SHORT_QUEUE_MS = BURST_MS + 2_000;
+
+  // Near the capacity, repetitions absorb a saturation of the first length, and a short queue one
+  // of the second. A whole round would halve the load. See journal/bugs/K15.md.
+  private static final double MAX_BURST_ROUND_COUNT = 0.25;
+  private static final double MAX_SLIGHT_ROUND_COUNT = 1.5;
 
   // A slow second says little about the next ten, and no pace can be taken back. So until a
-  // shortage has lasted this long, its pace leaves every source listed.
-  private static final int MAX_BRIEF_SHORTAGE_MS = 6_000;
+  // saturation has lasted this many rounds, its pace leaves every source listed.
+  private static final double MAX_BRIEF_ROUND_COUNT = 0.7;
   private static final int MAX_BRIEF_PACE_MS = 12_000;
 
-  /** Members whose exchange was lost return within about this time. */
-  private static final int RETURN_WINDOW_MS = 8_000;
+  /** Later, the pace grows in each second by this share of the delay in front of the socket. */
+  private static final double QUEUE_DELAY_GAIN = 0.5;
 
+  /** A pace of under a round also falls by this multiple of the spare time. */
+  private static final int RELEASE_FACTOR = 2;
+
+  private static final double MIN_LASTING_ROUND_COUNT = 0.1;
   private static final int LOAD_WINDOW_MS = 2_000;
+  private static final int SATURATION_WINDOW_MS = 4_000;
   private static final int DEMAND_WINDOW_MS = 10_000;
 
   private final MovingRate load = new MovingRate(LOAD_WINDOW_MS);
@@ -64,31 +82,24 @@ final class Pacer {
 
   private final MemberDemand members = new MemberDemand();
 
-  private final ReturnCalendar calendar;
+  /** The mean capacity for which the queue was computed. */
+  private double queuedCapacity;
 
-  /** The exchanges a second beyond those of the calendar; negative if more are omitted. */
-  private double unscheduledRate;
+  /** The viewers' exchanges a second before the current saturation. */
+  private double viewerDemand;
 
-  /** The members that were due while the resource was saturated, and are not back yet. */
-  private double missingCount;
+  // Of the current saturation: its length, its mean capacity, and the round that the queue holds.
+  private long saturatedMs;
+  private double saturatedCapacity;
+  private double reservedRoundMs;
 
-  private double backoff;
-  private long shortageMs;
-  private int paceMs;
-  private long activeUntilMs = Long.MIN_VALUE;
-  static final int[] NONE = new int[240];
-  int[] freeDelaysMs = NONE;
-
-  int findPaceMs(int intervalMs) {
-    return freeDelaysMs[Math.min(239, intervalMs / 250)];
-  }
-
+  private double queueMs;
+  private double saturatedRoundCount;
   private double replacementCount;
   private long updatedMs;
 
   Pacer(long nowMs) {
     updatedMs = nowMs;
-    calendar = new ReturnCalendar(nowMs);
   }
 
   /**
@@ -106,22 +117,51 @@ final class Pacer {
     refusalRate.addEvents(sample.refusedJoinCount, elapsedMs);
     load.addEvents(sample.exchangeCount + (JOIN_WEIGHT - 1) * sample.admittedJoinCount, elapsedMs);
 
-    members.addSample(sample, paceMs > 0, elapsedMs, nowMs);
-    updateForecast(sample, isSaturated, elapsedMs);
-    int queueMs = updatePace(capacity, sample.queueDelayMs, elapsedMs);
+    members.addSample(sample, queueMs > BURST_MS, elapsedMs, nowMs);
+    double unpacedRoundMs = members.getRoundMs();
+    // A pace does not slow the first joins of new viewers, so they take at most half from members.
+    int memberCount = sample.exchangeCount - sample.refusedJoinCount;
+    int pacedCount = memberCount + Math.min(sample.refusedJoinCount, Math.max(1, memberCount));
+    queueMs += 1_000 * pacedCount / (MEMBER_LOAD * capacity) - elapsedMs;
+    double roundShare = elapsedMs / Math.max(unpacedRoundMs, queueMs - BURST_MS);
+    if (isSaturated) {
+      reserveRound(capacity, sample.queueDelayMs > 0, elapsedMs);
+      saturatedRoundCount += roundShare;
+      queueMs +=
+          BACKOFF_SHARE * unpacedRoundMs * roundShare * Math.max(1, 2 * saturatedRoundCount - 4);
+      if (saturatedRoundCount >= MAX_BRIEF_ROUND_COUNT && queueMs < Timing.LEASE_MS) {
+        // Few replies are timely behind a long queue, so their viewers must make room for all.
+        queueMs += QUEUE_DELAY_GAIN * elapsedMs * sample.queueDelayMs / 1_000;
+      }
+    } else {
+      saturatedRoundCount = Math.max(0, saturatedRoundCount - 2 * roundShare);
+      viewerDemand = viewerRate.getPerSecond();
+      saturatedMs = 0;
+      reservedRoundMs = 0;
+      releaseUnusedTime(capacity, elapsedMs);
+    }
+    // An idle resource has no queue, whatever a burst, as after a pause, has reserved.
+    // After a lasting saturation, a lull is only the gap before the first paced viewers return.
+    boolean wasSaturated =
+        saturatedRoundCount > MIN_LASTING_ROUND_COUNT && Double.isFinite(capacity);
+    boolean isIdle = !isSaturated && !wasSaturated && load.getPerSecond() < IDLE_LOAD * capacity;
+    boolean hasRecovered = updateQueuedCapacity(capacity, elapsedMs) && !isSaturated;
+    queueMs = isIdle || hasRecovered ? 0 : Math.clamp(queueMs, 0, BURST_MS + MAX_PACE_MS);
+    int paceMs = (int) Math.max(0, queueMs - BURST_MS);
     double utilization = computeDemand(load.getPerSecond()) / capacity;
     double stepMs = 1_000 / (MEMBER_LOAD * capacity);
     if (paceMs > Timing.MAX_SHORT_PACE_MS) {
       return new Admission(paceMs, stepMs, 0, 0, utilization, paceMs);
     }
-    if (queueMs > 0) {
+    if (paceMs > 0) {
       // A waiting crowd would replace every viewer that leaves, so that the pace never ended.
       double maxRate = REPLACEMENT_LOAD * capacity;
       double rate = refusalRate.getPerSecond() > maxRate ? 0 : maxRate;
       replacementCount += rate * elapsedMs / 1_000 - sample.admittedJoinCount;
       replacementCount = Math.min(replacementCount, 1 + rate);
       int allowance = (int) Math.max(0, replacementCount);
-      return new Admission(paceMs, stepMs, allowance, rate, utilization, queueMs);
+      return new Admission(
+          paceMs < MIN_PACE_MS ? 0 : paceMs, stepMs, allowance, rate, utilization, paceMs);
     }
     // An average, because a queue would let the number of members overshoot before it had filled.
     double expectedLoad = Math.max(load.getPerSecond(), members.getReturningRate());
@@ -150,57 +190,80 @@ final class Pacer {
     return members.getRoundMs() / Timing.PIECE_DEADLINE_MS;
   }
 
-  private void updateForecast(TrafficSample sample, boolean isSaturated, long elapsedMs) {
-    double dueCount = calendar.takeDueCount(updatedMs);
-    sample.returnDelaysMs.forEachInt(calendar::addReturn);
-    double excessCount = sample.exchangeCount - dueCount - unscheduledRate * elapsedMs / 1_000;
-    double weight = Math.min(1, (double) elapsedMs / RETURN_WINDOW_MS);
-    if (isSaturated) {
-      missingCount = Math.max(0, missingCount - excessCount);
-      backoff = Math.min(MAX_BACKOFF, backoff + BACKOFF_SHARE * elapsedMs / 1_000);
-    } else {
-      double returnedCount = Math.clamp(excessCount, 0, missingCount);
-      missingCount = (missingCount - returnedCount) * (1 - weight);
-      unscheduledRate +=
-          (excessCount - returnedCount) * 1_000 / Math.max(RETURN_WINDOW_MS, elapsedMs);
-      backoff = Math.max(0, backoff - 4 * BACKOFF_SHARE * elapsedMs / 1_000);
+  /**
+   * Lengthens the queue to a whole round. Only the capacity arrives, so the queue alone would take
+   * minutes to hold every viewer. A processor's first estimates are noisy and too low, as new code
+   * paths are compiled, so the round follows their mean both ways.
+   */
+  private void reserveRound(double capacity, boolean isQueued, long elapsedMs) {
+    saturatedMs += elapsedMs;
+    double weight = (double) elapsedMs / Math.clamp(saturatedMs, 1, SATURATION_WINDOW_MS);
+    boolean isFirst = saturatedMs == elapsedMs || !Double.isFinite(saturatedCapacity);
+    saturatedCapacity =
+        isFirst ? capacity : saturatedCapacity + weight * (capacity - saturatedCapacity);
+    double roundMs = computeRoundMs(saturatedCapacity);
+    if (saturatedRoundCount < MAX_BRIEF_ROUND_COUNT
+        && queueMs < BURST_MS + Timing.STAMP_VALIDITY_MS) {
+      roundMs = Math.min(roundMs, MAX_BRIEF_PACE_MS);
+    }
+    if (reservedRoundMs > 0) {
+      queueMs -= Math.max(0, reservedRoundMs - roundMs);
+      reservedRoundMs = Math.min(reservedRoundMs, roundMs);
+    }
+    boolean isLasting =
+        isQueued
+            || computeRoundMs(saturatedCapacity) > 1.2 * members.getRoundMs()
+            || saturatedRoundCount > MAX_SLIGHT_ROUND_COUNT;
+    if (isLasting && queueMs < BURST_MS + roundMs) {
+      queueMs = BURST_MS + roundMs;
+      reservedRoundMs = roundMs;
+    } else if (saturatedRoundCount > MAX_BURST_ROUND_COUNT) {
+      queueMs = Math.max(queueMs, SHORT_QUEUE_MS);
     }
   }
 
-  /** Returns the pace, or else the predicted backlog beyond a burst. */
-  private int updatePace(double capacity, int delayMs, long elapsedMs) {
-    double targetRate = (MEMBER_LOAD - backoff) * capacity;
-    // A pace does not slow the first joins of new viewers, so they take at most half from members.
-    double ratePerMs = (targetRate - Math.min(unscheduledRate, targetRate / 2)) / 1_000;
-    double backlog = calendar.predictBacklog(missingCount, ratePerMs, MIN_PACE_MS);
-    double backlogMs = 1_000 * backlog / capacity;
-    int maxMs = shortageMs < MAX_BRIEF_SHORTAGE_MS ? MAX_BRIEF_PACE_MS : MAX_PACE_MS;
-    if (Double.isFinite(capacity)
-        && (delayMs > 0 || backlogMs > MIN_PACED_BACKLOG_MS || backoff > 0.02)) {
-      activeUntilMs = updatedMs + 5_000;
+  /**
+   * A pace of under a round delays only some members, so the others never use the times that the
+   * queue holds for them. At 90% of the capacity it would otherwise last over ten times its length.
+   */
+  private void releaseUnusedTime(double capacity, long elapsedMs) {
+    if (queueMs > SHORT_QUEUE_MS && queueMs < BURST_MS + members.getRoundMs()) {
+      double rate = viewerRate.getPerSecond() + serverRate.getPerSecond();
+      queueMs -= RELEASE_FACTOR * elapsedMs * Math.max(0, 1 - rate / (MEMBER_LOAD * capacity));
     }
-    freeDelaysMs =
-        updatedMs < activeUntilMs && Double.isFinite(capacity)
-            ? calendar.findFreeDelaysMs(missingCount, ratePerMs, maxMs)
-            : NONE;
-    paceMs = findPaceMs(4_500);
-    int sourcePaceMs = findPaceMs(10_000);
-    if (paceMs > 5_000 || sourcePaceMs > 10_500) {
-      activeUntilMs = updatedMs + 5_000;
-    }
-    shortageMs =
-        Math.clamp(
-            shortageMs + (sourcePaceMs >= MAX_BRIEF_PACE_MS ? elapsedMs : -elapsedMs),
-            0,
-            2 * MAX_BRIEF_SHORTAGE_MS);
-    if (paceMs == 0 && updatedMs < activeUntilMs) {
-      return Math.max(1, (int) Math.min(backlogMs, 3000));
-    }
-    return paceMs > 0 ? paceMs : (int) Math.max(0, backlogMs - BURST_MS / 2);
   }
 
   /** Returns the exchanges a second that would arrive without the pace. */
   private double computeDemand(double pacedRate) {
-    return pacedRate * Math.max(1, paceMs / members.getRoundMs());
+    return pacedRate * Math.max(1, (queueMs - BURST_MS) / members.getRoundMs());
+  }
+
+  /**
+   * Returns whether the capacity has risen so far that the demand fits. The queue would otherwise
+   * outlast the overload by its own length.
+   */
+  private boolean updateQueuedCapacity(double capacity, long elapsedMs) {
+    if (queueMs <= BURST_MS + MIN_PACE_MS || !Double.isFinite(queuedCapacity)) {
+      queuedCapacity = capacity;
+      return false;
+    }
+    boolean hasRisen = capacity > MIN_CAPACITY_RISE * queuedCapacity;
+    // It follows a fall at once, since the first estimates of a saturated resource are too high.
+    double weight =
+        capacity < queuedCapacity / MIN_CAPACITY_RISE
+            ? 1
+            : Math.min(1, (double) elapsedMs / DEMAND_WINDOW_MS);
+    queuedCapacity = queuedCapacity + weight * (capacity - queuedCapacity);
+    // In a lull, the current load understates the demand, and a processor seems faster.
+    double meanLoad = viewerRate.getPerSecond() + serverRate.getPerSecond();
+    return hasRisen
+        && computeDemand(Math.max(meanLoad, load.getPerSecond())) < JOIN_LOAD * capacity;
+  }
+
+  /** Returns the time to answer every viewer once. An excess would idle the resource later. */
+  private double computeRoundMs(double capacity) {
+    double viewerCapacity =
+        Math.max(capacity / 2, MEMBER_LOAD * capacity - serverRate.getPerSecond());
+    return members.getRoundMs() * Math.clamp(viewerDemand / viewerCapacity, 1.05, MAX_ROUND_LOAD);
   }
 }

@@ -14,7 +14,7 @@ public final class TrackerCapacity {
   private final PacketLimitEstimator estimator;
   private final TransitMeter transit = new TransitMeter();
   final QueueLimitEstimator queueEstimator;
-  final Pacer pacer;
+  private final Pacer pacer;
   private final JoinReserve reserve;
   private final BatchStretch stretch = new BatchStretch();
   private IntSupplier schedulingDelayMs = () -> 0;

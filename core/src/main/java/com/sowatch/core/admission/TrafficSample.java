@@ -1,7 +1,5 @@
 package com.sowatch.core.admission;
 
-import org.agrona.collections.IntArrayList;
-
 /** Counts the exchanges of one thread since its last cycle. */
 final class TrafficSample {
   int exchangeCount;
@@ -18,9 +16,6 @@ final class TrafficSample {
   int serverExchangeCount;
   int admittedJoinCount;
   int refusedJoinCount;
-
-  /** When the senders of the acknowledged exchanges are to send again. */
-  final IntArrayList returnDelaysMs = new IntArrayList();
 
   // The intervals that acknowledgements gave to viewers.
   int intervalCount;

@@ -193,9 +193,7 @@ public final class ShardLeader {
         openedMs = nowMs;
       }
       if (sender.getRole() != Role.SERVER) {
-        reply =
-            reply.withPace(
-                runtime.admission.recordInterval(reply.acknowledgement().intervalMs(), paceMs));
+        runtime.admission.recordInterval(reply.acknowledgement().intervalMs());
       }
       if (mayBeRepeated) {
         pendingExchanges.addExchange(sender.getPeerId(), exchange);
