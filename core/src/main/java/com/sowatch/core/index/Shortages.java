@@ -25,50 +25,50 @@ final class Shortages {
   /** Until the viewer has had its next exchange. */
   private static final int DURATION_MS = Timing.REFRESH_MS + 2_000;
 
-  private final long[] viewerIds = new long[CAPACITY];
-  private final int[] pieces = new int[CAPACITY];
-  private final int[] ispIds = new int[CAPACITY];
-  private final int[] distantWeights = new int[CAPACITY];
-  private final long[] expiriesMs = new long[CAPACITY];
+  // The parts of entries. Every heartbeat of a holder reads the first two, so they are adjacent.
+  private static final int EXPIRIES_MS = 0;
+  private static final int NEEDS = CAPACITY;
+  private static final int VIEWER_IDS = 2 * CAPACITY;
+
+  /** A need has the ISP's id in its high half, and this bit and the piece in its low half. */
+  private static final int NO_PEER_BIT = 1 << 30;
+
+  private final long[] entries = new long[3 * CAPACITY];
+  private long latestExpiryMs = NEVER;
   private int nextIndex;
 
   Shortages() {
-    Arrays.fill(expiriesMs, NEVER);
+    Arrays.fill(entries, EXPIRIES_MS, EXPIRIES_MS + CAPACITY, NEVER);
   }
 
   void recordShortage(long viewerId, int ispId, int piece, boolean hasNoPeer, long nowMs) {
     int index = 0;
-    while (index < CAPACITY && viewerIds[index] != viewerId) {
+    while (index < CAPACITY && entries[VIEWER_IDS + index] != viewerId) {
       index++;
     }
     if (index == CAPACITY) {
       index = nextIndex;
       nextIndex = (nextIndex + 1) % CAPACITY;
     }
-    viewerIds[index] = viewerId;
-    pieces[index] = piece;
-    ispIds[index] = ispId;
-    distantWeights[index] = hasNoPeer ? SERVER_WEIGHT : IDLE_WEIGHT;
-    expiriesMs[index] = nowMs + DURATION_MS;
+    latestExpiryMs = nowMs + DURATION_MS;
+    entries[VIEWER_IDS + index] = viewerId;
+    entries[NEEDS + index] = (long) ispId << Integer.SIZE | (hasNoPeer ? NO_PEER_BIT : 0) | piece;
+    entries[EXPIRIES_MS + index] = latestExpiryMs;
   }
 
   boolean containsServerShortage(long range, long nowMs) {
-    for (int i = 0; i < CAPACITY; i++) {
-      if (nowMs < expiriesMs[i]
-          && distantWeights[i] == SERVER_WEIGHT
-          && PieceRanges.containsPiece(range, pieces[i])) {
-        return true;
-      }
-    }
-    return false;
+    return findWeight(-1, range, nowMs) == SERVER_WEIGHT;
   }
 
   /** Returns what one more slot of a holder of the range, in an ISP, would gain. */
   int findWeight(int ispId, long range, long nowMs) {
     int weight = IDLE_WEIGHT;
-    for (int i = 0; i < CAPACITY; i++) {
-      if (nowMs < expiriesMs[i] && PieceRanges.containsPiece(range, pieces[i])) {
-        weight = Math.max(weight, ispId == ispIds[i] ? SAME_ISP_WEIGHT : distantWeights[i]);
+    for (int i = 0; i < CAPACITY && nowMs < latestExpiryMs; i++) {
+      long need = entries[NEEDS + i];
+      if (PieceRanges.containsPiece(range, (int) need & ~NO_PEER_BIT)
+          && nowMs < entries[EXPIRIES_MS + i]) {
+        int distantWeight = (need & NO_PEER_BIT) == 0 ? IDLE_WEIGHT : SERVER_WEIGHT;
+        weight = Math.max(weight, ispId == need >>> Integer.SIZE ? SAME_ISP_WEIGHT : distantWeight);
       }
     }
     return weight;

@@ -4,7 +4,6 @@ import static com.sowatch.core.flat.Rows.NONE;
 
 import com.sowatch.core.index.HolderIndex;
 import com.sowatch.core.index.Indexes;
-import com.sowatch.core.index.Locator;
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.Availability;
 import com.sowatch.core.lease.Claims;
@@ -52,7 +51,6 @@ public final class SourceSearch {
   private final PairRules pairRules;
   private final Claims claims;
   private final Availability availability;
-  private final Locator locator;
   private final SwarmRegistry swarms;
   private final HolderIndex holders;
   private final Ranker ranker;
@@ -171,7 +169,6 @@ public final class SourceSearch {
     pairRules = tables.pairRules;
     claims = tables.claims;
     availability = tables.availability;
-    locator = indexes.locator();
     swarms = indexes.swarms();
     holders = swarms.getHolders();
     this.ranker = ranker;
@@ -261,7 +258,8 @@ public final class SourceSearch {
     for (Reachability sourceClass : getSourceClasses()) {
       int root = findUsableHolders(sourceClass, true);
       if (cadence != null && root != NONE) {
-        int peer = holders.findWindow(root, findViewerKey(), demand, cadence, this::hasWindow);
+        int peer =
+            holders.findWindow(root, ranker.getViewerKey(), demand, cadence, this::hasWindow);
         if (peer != NONE) {
           return peer;
         }
@@ -348,7 +346,8 @@ public final class SourceSearch {
   private void searchTrie(int root, HolderIndex.Visitor trieVisitor) {
     if (root != NONE) {
       Demand demand = ranker.getDemand();
-      holders.search(root, findViewerKey(), demand.firstPiece(), demand.getEndPiece(), trieVisitor);
+      holders.search(
+          root, ranker.getViewerKey(), demand.firstPiece(), demand.getEndPiece(), trieVisitor);
     }
   }
 
@@ -413,9 +412,5 @@ public final class SourceSearch {
   private boolean isOpenToViewer(int peer) {
     return ranker.isEligible(peer)
         && !claims.isKeptFrom(peer, ranker.getViewer(), ranker.getNowMs());
-  }
-
-  private long findViewerKey() {
-    return locator.findLocalityKey(ranker.getViewer());
   }
 }

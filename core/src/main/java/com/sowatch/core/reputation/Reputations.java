@@ -73,6 +73,9 @@ public final class Reputations {
 
   /** A peer to which no direct path has opened is not avoided if the path {@code isRelayed}. */
   public boolean isAvoiding(int viewer, int source, boolean isRelayed, long nowMs) {
+    if (rows.get(viewer, AVOIDED_FILTER) == 0) {
+      return false;
+    }
     AvoidedSources avoided =
         findAvoidedSources(viewer, AvoidedSources.getFilterBits(members, source));
     return avoided != null
