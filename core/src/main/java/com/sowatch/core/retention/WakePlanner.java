@@ -114,12 +114,13 @@ final class WakePlanner {
 
   /** Call after the ranker has answered {@code demand}. */
   void planWake(int viewer, Demand demand, long nowMs) {
-    if (nowMs < rows.get(viewer, SEARCH_DUE_MS)
-        || !(dormant.containsTitle(demand.titleId()) || ranker.isRelayMissing())) {
+    if (nowMs < rows.get(viewer, SEARCH_DUE_MS)) {
       return;
     }
     int piece = findUncoveredPiece(viewer, demand);
-    if (piece < 0 || piece + MIN_PIECE_COUNT > Limits.MAX_PIECE_COUNT) {
+    if (piece < 0
+        || piece + MIN_PIECE_COUNT > Limits.MAX_PIECE_COUNT
+        || !(ranker.isRelayMissing() || dormant.containsTitle(demand.titleId()))) {
       return;
     }
     rows.set(viewer, SEARCH_DUE_MS, nowMs + SEARCH_INTERVAL_MS);
@@ -254,14 +255,15 @@ final class WakePlanner {
             : -1;
     for (int lease = leases.getFirst(viewer); lease != NONE; lease = leases.getNext(lease)) {
       int source = leases.getSource(lease);
-      if (leases.isRetired(lease) || !ranker.isRenewable(lease)) {
+      if (leases.isRetired(lease) || leases.isOnRelay(lease)) {
         continue;
       }
-      if (ranker.isCostly(source)) {
+      if (ranker.isCostly(source) && ranker.isRenewable(lease)) {
         return demand.firstPiece() + WAKE_PIECE_COUNT;
       }
       int endPiece = ranker.findEndPiece(source);
       if (endPiece - demand.firstPiece() <= Math.ceilDiv(LOOKAHEAD_MS, intervalMs)
+          && ranker.isRenewable(lease)
           && !isGrowing(source, demand.titleId(), endPiece)) {
         piece = endPiece;
       }
