@@ -314,6 +314,25 @@ class ShardReachabilityTest {
   }
 
   @Test
+  void failedPairIsRarelyLoggedAgainAndEndsAtMostTwoMinutesLateAfterAnElection() {
+    ScriptedClient peer = addPeer(0, INDEPENDENT_MAPPING, 1);
+    ScriptedClient viewer = addViewer(0, INDEPENDENT_MAPPING);
+    requestAssignment(viewer);
+    viewer.reportFailure(peer.peerId, FailureKind.NO_PATH, 0);
+    fixture.advanceTime(360_000);
+    long loggedBytes = fixture.loggedBytes;
+
+    fixture.advanceTime(110_000);
+
+    assertThat(fixture.loggedBytes - loggedBytes).isLessThan(100);
+    fixture.electLeader();
+    fixture.advanceTime(120_000);
+    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 0))).containsExactly(server.peerId);
+    fixture.advanceTime(130_000);
+    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 0))).contains(peer.peerId);
+  }
+
+  @Test
   void failedPairOfADependentMappingOutlastsNewPortsButNotANewAddress() {
     ScriptedClient peer = addPeer(0, DEPENDENT_MAPPING, 1);
     ScriptedClient viewer = addViewer(0, OPEN);

@@ -24,6 +24,9 @@ public final class FailureRecords {
   /** A new leader adds about this much to the times of a peer that is not silent. */
   private static final int REFRESH_INTERVAL_MS = 8_000;
 
+  /** The same if only pairs have failed, as is true of most busy peers. Those last 10 minutes. */
+  private static final int PAIR_REFRESH_INTERVAL_MS = 120_000;
+
   /**
    * A suspension is stored as a pair with this key, which earlier releases match with no address.
    */
@@ -102,7 +105,11 @@ public final class FailureRecords {
       deleteRecord(source);
       return;
     }
-    rows.set(source, REFRESH_MS, nowMs + REFRESH_INTERVAL_MS);
+    boolean hasOnlyPairs = !reputation.hasReporter() && !relays.isSuspended(source, nowMs);
+    rows.set(
+        source,
+        REFRESH_MS,
+        nowMs + (hasOnlyPairs ? PAIR_REFRESH_INTERVAL_MS : REFRESH_INTERVAL_MS));
     int length = Long.BYTES + Reputation.ENCODED_BYTES + pairs.remaining();
     ByteBuffer value =
         writer.putRecord(ShardTable.Kind.SHARED_ENDPOINT, computeKey(source), length);
