@@ -247,7 +247,7 @@ class HeldExchangesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 100", "4, 55"})
+  @CsvSource({"1, 100", "4, 50"})
   void moderateLoadLowersTheRateOfProposals(int exchangesPerMs, int expectedCount) {
     startLeader();
     for (int step = 0; step < 3_000 * exchangesPerMs; step++) {
