@@ -109,6 +109,20 @@ public record Reply(
         isCatalogueStale);
   }
 
+  public Reply withCacheAdvice(CacheAdvice newCacheAdvice) {
+    return new Reply(
+        shardId,
+        incarnation,
+        sequence,
+        acknowledgement,
+        list,
+        refusal,
+        route,
+        paceMs,
+        newCacheAdvice,
+        isCatalogueStale);
+  }
+
   public Reply withStaleCatalogue() {
     return new Reply(
         shardId,

@@ -198,6 +198,11 @@ final class TestCluster {
       }
     }
 
+    boolean hasMember(TestNode node) {
+      return Objects.requireNonNull(runtime.findLeader(shardId))
+          .callShard((shard, _) -> shard.hasMember(node.getPeerId()));
+    }
+
     /** Also makes the leader apply the context, which it otherwise does at its next cycle. */
     private ShardStatistics getStatistics() {
       return Objects.requireNonNull(runtime.findLeader(shardId))

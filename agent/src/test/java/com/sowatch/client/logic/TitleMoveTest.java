@@ -1,5 +1,9 @@
 package com.sowatch.client.logic;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Title;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TitleMoveTest extends ClusterFixture {
@@ -15,5 +19,24 @@ class TitleMoveTest extends ClusterFixture {
     viewer.fetchPieces(12);
 
     assertAssignedSource(viewer.fetchPieces(5), peer);
+  }
+
+  @Test
+  void homeOfASplitTitleKeepsNoRecordOfItsHolders() {
+    cluster.moveTitle(TITLE, 1);
+    Title playedTitle =
+        IntStream.iterate(2, id -> id + 1)
+            .mapToObj(id -> createTitle(id, 4_000))
+            .filter(title -> cluster.getShard(title, 0).equals(cluster.getShard(TITLE, 2)))
+            .findFirst()
+            .orElseThrow();
+    TestViewer peer = cluster.addViewer(1);
+    peer.inventory.addPieces(TITLE.id(), 0, 200);
+
+    peer.play(playedTitle, 0);
+    cluster.runFor(45_000);
+
+    assertThat(cluster.getShard(TITLE, 1).hasMember(peer)).isTrue();
+    assertThat(cluster.getShard(TITLE, 0).hasMember(peer)).isFalse();
   }
 }

@@ -31,9 +31,13 @@ import com.sowatch.core.state.TableLoader;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.CacheAdvice;
+import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Refusal;
@@ -45,6 +49,7 @@ import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.TitleMove;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +72,9 @@ public final class Shard {
 
   /** A full shard may refuse several dormant peers for each of its viewers. */
   private static final int DORMANT_RETRY_MS = 60_000;
+
+  /** For the next title of a peer that has been told to move one. */
+  private static final int MOVE_RETRY_MS = 5_000;
 
   private final int shardId;
   private final ShardObserver observer;
@@ -163,6 +171,11 @@ public final class Shard {
     }
     if (!validator.isValid(known, sender, exchange)) {
       return Reply.refuse(exchange, new Refusal(RefusalReason.INVALID, 5_000), null);
+    }
+    TitleMove move = known == NONE ? findRegistrationMove(sender, exchange) : null;
+    if (move != null) {
+      return Reply.refuse(exchange, new Refusal(RefusalReason.DEFERRED, MOVE_RETRY_MS), null)
+          .withCacheAdvice(new CacheAdvice(null, List.of(), null, move));
     }
     boolean hasDemand = exchange.demand() != null;
     long stateBytes = limiter.updateLimits(capacity, hasDemand);
@@ -433,9 +446,40 @@ public final class Shard {
         || (exchange.purpose() != Purpose.JOIN && exchange.purpose() != Purpose.REFRESH)) {
       return null;
     }
-    long localityKey = routing.splits().containsKey(demand.titleId()) ? computeKey(sender) : 0;
-    int targetShardId = routing.findShard(demand.titleId(), localityKey);
+    int targetShardId = findShard(demand.titleId(), sender);
     return targetShardId == shardId ? null : routing.directory().getRoute(targetShardId);
+  }
+
+  /**
+   * Returns a move for a peer that offers only cached titles of other shards, or null. Every holder
+   * of a split title comes to its home first, and their records would fill that shard. See
+   * journal/bugs/saturated-shard.md.
+   */
+  private @Nullable TitleMove findRegistrationMove(Sender sender, Exchange exchange) {
+    Offer offer = exchange.offer();
+    if (offer == null
+        || exchange.wakeShardId() == null
+        || exchange.demand() != null
+        || exchange.purpose() != Purpose.HEARTBEAT
+        || !exchange.hasCapability(Capabilities.TITLE_MOVES)
+        || offer.update().baseSequence() != 0) {
+      return null;
+    }
+    TitleMove move = null;
+    for (Holding holding : offer.update().holdings()) {
+      if (!holding.items().isEmpty()) {
+        move = new TitleMove(holding.scope(), findShard(holding.scope(), sender));
+        if (move.shardId() == shardId) {
+          return null;
+        }
+      }
+    }
+    return move;
+  }
+
+  private int findShard(int titleId, Sender sender) {
+    return routing.findShard(
+        titleId, routing.splits().containsKey(titleId) ? computeKey(sender) : 0);
   }
 
   private long computeKey(Sender sender) {
