@@ -429,7 +429,7 @@ public final class TrackerClient {
     Endpoint target = link.search.selectTarget(directory, random);
     Purpose purpose = exchange.purpose();
     boolean isRoutine =
-        isFirstAttempt ? !isServer && purpose == Purpose.HEARTBEAT : link.search.isRetryingLeader();
+        isFirstAttempt ? !isServer && purpose == Purpose.HEARTBEAT : link.search.isRetryingLeader() && !schedule.hasJustReturned(1);
     int timeoutMs =
         schedule.getReplyTimeoutMs(
             isFirstAttempt && isBlocking(purpose), isRoutine && !link.isLossy());

@@ -84,7 +84,7 @@ class SendScheduleTest extends TrackerClientFixture {
   void returnFollowsHintWithoutTokens() {
     returnDelayMs = 8_000;
     registerLink();
-    runFor(INTERVAL_MS + returnDelayMs + 800);
+    runFor(INTERVAL_MS + returnDelayMs + 250);
     Exchange heartbeat = getLastExchange();
     sent.clear();
     Route hint = new Route(0, 1, 1, REPLICAS.reversed());
