@@ -120,6 +120,11 @@ final class LeaderSearch {
     alternateIndex = 0;
   }
 
+  /** If an alternate has been silent too, asks the next one, which knows whether either leads. */
+  void skipSilentLeader() {
+    isAskingAlternate |= silentAlternate != null;
+  }
+
   /** If a round has ended before its sweep, asks the leader next. */
   void endSweep() {
     isAskingAlternate &= !isSweeping;

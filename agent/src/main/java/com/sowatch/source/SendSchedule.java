@@ -67,6 +67,7 @@ final class SendSchedule {
   private long unansweredSinceMs = NEVER;
   private boolean hasTimedOut;
   private boolean hasHint;
+  private boolean hasLeaderChanged;
   private boolean isProbing;
 
   // The latest round.
@@ -77,6 +78,7 @@ final class SendSchedule {
   private boolean isSourceMissing;
   private boolean isLastDatagramLost;
   private boolean isHalfRate;
+  private boolean hasBeenSparse;
 
   SendSchedule(SendBudget budget, long nowMs) {
     this.budget = budget;
@@ -85,7 +87,8 @@ final class SendSchedule {
 
   /** Returns when the next datagram is due, given the tokens that there are now. */
   long getSendMs() {
-    boolean isAwaitingReturn = returnTimes.getNextMs() != NEVER && isAfterRound(requestedMs);
+    boolean isAwaitingReturn =
+        returnTimes.getNextMs() != NEVER && isAfterRound(Math.max(requestedMs, notBeforeMs));
     // After a single lost datagram the leader may be dead, and its successor has not been asked.
     boolean isSingleLoss = returnNumber == 0 && attemptCount == 1;
     boolean canReturnEarly =
@@ -105,10 +108,11 @@ final class SendSchedule {
 
   private boolean isAttemptFree(long timeMs) {
     // A first return asks the leader and its successor, and a third replica to save a stamp. A
-    // sparse link has asked both before.
+    // sparse link has asked both before, so it asks one tracker unless the leader has changed.
     long stampEndMs = answeredMs + Timing.STAMP_VALIDITY_MS;
     boolean isLastChance = roundStartMs < stampEndMs && returnTimes.getNextMs() > stampEndMs;
-    int silentCount = returnNumber > 1 || isSparse() ? 1 : isLastChance ? 3 : 2;
+    int silentCount =
+        returnNumber > 1 || (isSparse() && !hasLeaderChanged) ? 1 : isLastChance ? 3 : 2;
     int freeCount = isPaced() || hasHint ? MAX_ATTEMPT_COUNT : silentCount;
     return returnNumber > 0 && attemptCount < freeCount && !isAfterRound(timeMs);
   }
@@ -304,10 +308,14 @@ final class SendSchedule {
     smoothedRoundTripMs = Numbers.clamp(roundTripMs, smoothedRoundTripMs, Timing.REPLY_TIMEOUT_MS);
   }
 
-  /** Returns whether this is the first round after so long a silence that the route may be old. */
-  boolean isRouteUnconfirmed() {
-    return unansweredSinceMs == roundStartMs
-        && answeredMs < roundStartMs - Timing.STAMP_VALIDITY_MS;
+  /**
+   * Returns whether a heartbeat is also worth a datagram to the successor. On a link that always
+   * polls, that would double the load of an outage, so its route must be old enough to be wrong.
+   */
+  boolean isSuccessorWorthAsking() {
+    return isSparse()
+        || (unansweredSinceMs == roundStartMs
+            && (hasBeenSparse || answeredMs < roundStartMs - Timing.STAMP_VALIDITY_MS));
   }
 
   void onTimeout(long nowMs) {
@@ -323,6 +331,10 @@ final class SendSchedule {
       budget.onFailure(nowMs);
     } else {
       requestSend(hasHint ? nowMs + retryAfterMs : nowMs);
+    }
+    if (hasLeader && !hasHint && !isProbing && returnNumber == 0 && isUnreachable(nowMs)) {
+      // The outage has ended, and has left no return or token with which to follow the hint.
+      scheduledMs = nowMs;
     }
     hasHint |= hasLeader;
     timeoutMs = NEVER;
@@ -340,6 +352,7 @@ final class SendSchedule {
   /** The round's attempts so far went to trackers that do not lead. */
   void onLeaderChanged() {
     attemptCount = hasHint ? attemptCount : 1;
+    hasLeaderChanged = true;
   }
 
   /** The refused exchange has not replaced the heartbeat, which a source needs to stay listed. */
@@ -366,6 +379,7 @@ final class SendSchedule {
     timeoutMs = NEVER;
     hasTimedOut = false;
     hasHint = false;
+    hasLeaderChanged = false;
     isProbing = false;
     isLastDatagramLost = false;
     requestedMs = NEVER;
@@ -380,6 +394,7 @@ final class SendSchedule {
 
   void onAcknowledged(long firstSentMs, Acknowledgement acknowledgement, boolean isRefused) {
     intervalMs = (isHalfRate ? 2 : 1) * acknowledgement.intervalMs();
+    hasBeenSparse |= isSparse();
     scheduledMs = firstSentMs + intervalMs;
     heartbeatDueMs = Math.max(scheduledMs, paceEndMs);
     firstReturnMs = heartbeatDueMs + acknowledgement.returnDelayMs();

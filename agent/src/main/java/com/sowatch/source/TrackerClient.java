@@ -269,8 +269,8 @@ public final class TrackerClient {
     boolean isUrgent = isServer || isBlocking(purpose);
     // After a recent loss, the first repetition has gone to the leader too.
     int sparseCount = link.search.hasAskedAlternate() ? 2 : 3;
-    boolean isSparse = link.schedule.isSparse() || link.schedule.isRouteUnconfirmed();
-    int routineCount = isSparse ? sparseCount : purpose == Purpose.REFRESH ? 3 : 1;
+    int routineCount =
+        link.schedule.isSuccessorWorthAsking() ? sparseCount : purpose == Purpose.REFRESH ? 3 : 1;
     int attemptCount = isUrgent ? Integer.MAX_VALUE : routineCount;
     if (link.schedule.isRepetitionUseful(attemptCount, link.isLossy(), timeMs)) {
       link.schedule.requestSend(timeMs);
@@ -422,6 +422,8 @@ public final class TrackerClient {
     schedule.onSent(random, nowMs);
     if (schedule.hasJustReturned(1) && !schedule.isSparse()) {
       link.search.startSweep();
+    } else if (schedule.hasJustReturned(1)) {
+      link.search.skipSilentLeader();
     } else if (schedule.hasJustReturned(2)) {
       // Starved trackers answer only for the shards that they lead, and this is the last attempt.
       link.search.endSweep();
@@ -429,7 +431,9 @@ public final class TrackerClient {
     Endpoint target = link.search.selectTarget(directory, random);
     Purpose purpose = exchange.purpose();
     boolean isRoutine =
-        isFirstAttempt ? !isServer && purpose == Purpose.HEARTBEAT : link.search.isRetryingLeader() && !schedule.hasJustReturned(1);
+        isFirstAttempt
+            ? !isServer && purpose == Purpose.HEARTBEAT
+            : link.search.isRetryingLeader() && !schedule.hasJustReturned(1);
     int timeoutMs =
         schedule.getReplyTimeoutMs(
             isFirstAttempt && isBlocking(purpose), isRoutine && !link.isLossy());

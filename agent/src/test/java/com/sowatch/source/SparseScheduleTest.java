@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Hint;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Route;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -66,11 +70,53 @@ class SparseScheduleTest extends TrackerClientFixture {
   }
 
   @Test
+  void returnIsRepeatedAfterAChangeOfLeader() {
+    sent.clear();
+    runUntilSentCount(2);
+    var route = new Route(0, 1, 1, REPLICAS.reversed());
+    deliverReply(
+        Reply.refuse(getLastExchange(), new Refusal(RefusalReason.NOT_LEADER, 150), route));
+    runFor(returnDelayMs - 1_000);
+    sent.clear();
+
+    runFor(2_500);
+
+    assertThat(sent).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void linkThatPollsOnlyForNowAsksTheSuccessor() {
+    intervalMs = INTERVAL_MS;
+    runFor(10_000);
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+    sent.clear();
+
+    runFor(INTERVAL_MS + 1_000);
+
+    assertThat(listTargetIndexes()).containsExactly(0, 1);
+  }
+
+  @Test
+  void firstHintAfterALongOutageIsFollowedAtOnce() {
+    runFor(120_000);
+    sent.clear();
+    runUntilSentCount(1);
+    int expectedIndex = listTargetIndexes().getFirst() == 0 ? 2 : 0;
+    var route = new Route(0, 1, 1, expectedIndex == 0 ? REPLICAS : REPLICAS.reversed());
+
+    deliverReply(
+        Reply.refuse(getLastExchange(), new Refusal(RefusalReason.NOT_LEADER, 150), route));
+    runFor(100);
+
+    assertThat(listTargetIndexes()).hasSize(2).endsWith(expectedIndex);
+  }
+
+  @Test
   void outageGetsThreeDatagramsWithinTheStampAndThenTheNormalRate() {
     sent.clear();
 
     runFor(intervalMs + returnDelayMs);
-    assertThat(listTargetIndexes()).containsExactly(0, 1, 0);
+    assertThat(listTargetIndexes()).containsExactly(0, 1, 2);
     runFor(9_999);
     assertThat(sent).hasSize(3);
     runFor(1);

@@ -8,7 +8,6 @@ import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
 import com.sowatch.lab.workload.World;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +32,6 @@ class OutageReturnTest {
         - {at: 140s, event: restart_tracker, tracker: all}
       """;
 
-  @ExpectedFailure("outage-return")
   @Test
   void serverShareIsNormalThirtySecondsAfterAnOutageOfAllTrackers(@TempDir Path directory)
       throws IOException {

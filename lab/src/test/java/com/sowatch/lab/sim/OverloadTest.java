@@ -176,7 +176,6 @@ class OverloadTest {
         .isGreaterThan(sumSeries(run, Metric.ANSWER_NEEDS, 10, 17) * 9 / 10);
   }
 
-  @ExpectedFailure("K27")
   @Test
   void successorWithLateCommitsExpiresNoSource() throws IOException {
     Measurements run = runScenario("", LATE_SUCCESSOR_EVENTS);
