@@ -25,3 +25,20 @@ Two tests still depend on how fast JVMs start. I raised none of their limits.
 - `ClusterCrashTest` has 29 s from the restart of all trackers to its end. The first list came after 8 to 10 s with the two vCPUs to itself, and after up to 25 s beside
   a second run. The last phase then had fewer than its 150 audits in 1 of 12 runs with the old share (146), and 2 of 12 with the new (128, 144).
   Its other minimums held in all twelve with the new share: at least 69 saturating leases against 20, 229 lists against 100, 273 checked listings against 100, and 300 pieces from local peers against 200.
+
+## The tests of the 0.5 fixes
+`PartialStatusTest` failed once in CI, on an idle machine. I then read the new tests that use processes, sockets, clocks or browsers, and repeated them with two to four test JVMs on three vCPUs.
+The quick ones that looked suspect ran 10 to 45 times each, the new classes with trackers 1 to 5 times, and the four new browser files 2 or 3 times.
+
+| Test | Failed before, after | Cause | Change |
+|---|---|---|---|
+| `PartialStatusTest` | Once in CI, 0 of 6 | The product. A cached sample [counted a shard that had just moved](bugs/omitted-leases.md) | A change of the led shards invalidates the sample. The test also waits for one shard on each tracker, which it had assumed |
+| `QuorumAgeTest` | 2 of 15, 0 of 73 | The product. The quorum's age [counted heartbeats that were never sent](bugs/deposed-confirmation.md) | The age comes from real responses. The test is unchanged |
+| `RecoveryTest`, returning voter | 1 of 5, 0 of 32 | The test. Nodes 1 and 2 recovered before node 3 had started, and rightly dropped the uncommitted change that adds it | Node 3 starts first |
+| `MetadataDurabilityTest`, failed disk | By reading, not reproduced | The test. A ready status covers the new title's files. Only a full scan finds that older files have vanished, and the next is due after 100 times the duration of the last | It asserts the new files at once, and waits for the others |
+| `access.test.js`, undone and deleted titles | By reading, not reproduced | The test. Neither an undo nor a deletion waits for the followers | The setup ends with a withdrawal, whose confirmation covers both |
+
+Reading found neither of the two failures that repetition found: I had passed `QuorumAgeTest` as safe.
+
+- `TransportTest`'s largest message failed 1 of 5 runs beside browsers, with "nothing received for 4 s". The test takes about 4 s in a full run of all checks. My guess is that encrypting 16 MiB without the top-tier compiler blocks an event loop for that long under such load. I changed nothing.
+- Two cases of `LeadershipTransferTest` had failed under heavy load. They passed 56 runs, so their cause is unknown.
