@@ -14,7 +14,7 @@ reach are no copies, and those without slots get no values. An ISP's demand star
 - **The device decides**, from logarithmic values that are comparable across shards. Eviction orders from the tracker would need one shard to know all of a device's titles.
 - **Herding.** Values are sent every 2 minutes at different times, averaged with the stored ones, and lowered by up to half a doubling by a hash of peer and title.
 - **Followers** need the pieces just played, so the newest tenth of the cache is exempt.
-- **Counting is lazy**, every 30 s for each viewer. Between counts, an exchange adds to one field.
+- **Counting is lazy**, every 30 s for each viewer ([later 90 s](search-time.md)). Between counts, an exchange adds to one field.
 - The values are an optional file in the cache directory, so the viewer's state keeps version 1.
 
 ## Tuning
