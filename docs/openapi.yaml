@@ -215,7 +215,7 @@ paths:
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {type: object, properties: {rates_by_shard_id: {type: object, additionalProperties: {type: number}}}}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/JoinRates'}}}
         default: {$ref: '#/components/responses/Error'}
     post:
       summary: Report one account service's requests a second by shard, under a random id. Returns its share of the rates.
@@ -226,7 +226,7 @@ paths:
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {type: object, properties: {rates_by_shard_id: {type: object, additionalProperties: {type: number}}}}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/JoinRates'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/titles:
     get:
@@ -1230,6 +1230,11 @@ components:
         byte_count: {type: integer}
         piece_bytes: {type: integer}
         piece_duration_ms: {type: integer}
+    JoinRates:
+      type: object
+      properties:
+        rates_by_shard_id: {type: object, additionalProperties: {type: number}}
+        shard_ids_by_title_id: {type: object, description: The shards that admit the viewers of each split or moved title., additionalProperties: {type: array, items: {type: integer}}}
     CatalogueEntry:
       type: object
       properties:

@@ -1,6 +1,7 @@
 package com.sowatch.admin;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
@@ -11,6 +12,12 @@ public final class JoinLimiter {
 
   /** At a low rate, viewers that arrive together by chance are not delayed. */
   private static final int MIN_BURST_COUNT = 8;
+
+  /**
+   * A shard can redirect this many joins in place of one that it admits. A split title's home shard
+   * redirects all of its joins, so the title gets at most this multiple of its shards' mean rate.
+   */
+  private static final double REDIRECTS_PER_JOIN = 4;
 
   private static final class Bucket {
     /** The joins that have passed, less those that the rate has allowed since. */
@@ -43,10 +50,32 @@ public final class JoinLimiter {
   }
 
   /**
-   * Returns the {@code joinDelayMs} of one descriptor for a title whose home is {@code shardId}.
+   * Returns the {@code joinDelayMs} of one descriptor. A split title draws on all of its shards, in
+   * proportion to their rates, so a busy home shard does not delay its crowd.
    */
-  public synchronized int drawJoinDelayMs(
-      JoinRates rates, int shardId, RandomGenerator random, long nowMs) {
+  public int drawJoinDelayMs(
+      JoinRates rates, int titleId, int homeShardId, RandomGenerator random, long nowMs) {
+    List<Integer> shardIds = rates.shardIdsByTitleId().getOrDefault(titleId, List.of(homeShardId));
+    int chosenId = shardIds.get(0);
+    double totalRate = 0;
+    for (int shardId : shardIds) {
+      double rate = rates.ratesByShardId().getOrDefault(shardId, 0.0);
+      totalRate += rate;
+      if (rate > 0 && (rate == totalRate || random.nextDouble() * totalRate < rate)) {
+        chosenId = shardId;
+      }
+    }
+    double weight = Math.max(1, shardIds.size() / REDIRECTS_PER_JOIN);
+    return drawDelayMs(rates, chosenId, weight, random, nowMs);
+  }
+
+  /** The same for a title that is hosted by {@code shardId} alone. */
+  public int drawJoinDelayMs(JoinRates rates, int shardId, RandomGenerator random, long nowMs) {
+    return drawDelayMs(rates, shardId, 1, random, nowMs);
+  }
+
+  private synchronized int drawDelayMs(
+      JoinRates rates, int shardId, double weight, RandomGenerator random, long nowMs) {
     Double shardRate = rates.ratesByShardId().get(shardId);
     if (shardRate == null) {
       return 0;
@@ -57,12 +86,12 @@ public final class JoinLimiter {
     bucket.updatedMs = nowMs;
     bucket.admittedCount = Math.max(0, bucket.admittedCount - rate * elapsedSeconds);
     bucket.delayedCount *= StrictMath.exp(-elapsedSeconds);
-    bucket.requestedCount = bucket.requestedCount * StrictMath.exp(-elapsedSeconds) + 1;
+    bucket.requestedCount = bucket.requestedCount * StrictMath.exp(-elapsedSeconds) + weight;
     if (rate > 0 && bucket.admittedCount + 1 <= Math.max(MIN_BURST_COUNT, rate / 2)) {
-      bucket.admittedCount++;
+      bucket.admittedCount += weight;
       return 0;
     }
-    bucket.delayedCount++;
+    bucket.delayedCount += weight;
     // The more viewers wait, the less often each asks the account service.
     double maxDelayMs = MIN_DELAY_MS * (2 + Math.sqrt(bucket.delayedCount / rate));
     return random.nextInt(MIN_DELAY_MS, (int) Math.min(maxDelayMs, MAX_DELAY_MS));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +45,32 @@ class JoinLimiterTest {
   @Test
   void rateOfZeroDelaysEveryJoinByUpToAMinute() {
     assertThat(drawDelaysMs(4, 1)).allMatch(delayMs -> delayMs >= 5_000 && delayMs < 60_000);
+  }
+
+  @Test
+  void splitTitleGetsTheRatesOfItsPartitionsAlthoughItsHomeShardIsFull() {
+    var rates = new JoinRates(Map.of(0, 0.0, 1, 100.0, 2, 500.0), Map.of(7, List.of(0, 1, 2)));
+
+    assertThat(countAdmittedJoins(rates, 7, 4)).isEqualTo(2_500);
+    assertThat(countAdmittedJoins(rates, 8, 4)).isZero();
+  }
+
+  @Test
+  void splitTitleGetsNoMoreJoinsThanItsHomeShardCanRedirect() {
+    List<Integer> shardIds = IntStream.range(0, 24).boxed().toList();
+    var rates =
+        new JoinRates(
+            shardIds.stream().collect(Collectors.toMap(id -> id, id -> 100.0)),
+            Map.of(7, shardIds));
+
+    assertThat(countAdmittedJoins(rates, 7, 1)).isBetween(3_600L, 4_400L);
+  }
+
+  /** Offers joins for 10 s to a title whose home is shard 0. */
+  private long countAdmittedJoins(JoinRates rates, int titleId, int gapMs) {
+    return LongStream.range(0, 10_000 / gapMs)
+        .filter(index -> limiter.drawJoinDelayMs(rates, titleId, 0, random, index * gapMs) == 0)
+        .count();
   }
 
   private List<Integer> drawDelaysMs(int shardId, int gapMs) {

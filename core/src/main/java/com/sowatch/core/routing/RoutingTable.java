@@ -1,8 +1,10 @@
 package com.sowatch.core.routing;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.TrackerDirectory;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,18 @@ public record RoutingTable(
   public int findShard(int titleId, long localityKey) {
     TitleSplit split = splits.get(titleId);
     return split == null ? findHomeShard(titleId) : split.findShard(localityKey);
+  }
+
+  /** Returns the distinct shards of each title in {@link #splits}, by title id. */
+  public Map<Integer, List<Integer>> listSplitShardIds() {
+    return ImmutableMap.copyOf(
+        Maps.transformValues(
+            splits,
+            split ->
+                split.partitions().stream()
+                    .map(TitleSplit.Partition::shardId)
+                    .distinct()
+                    .toList()));
   }
 
   TitleSplit getSplit(int titleId) {

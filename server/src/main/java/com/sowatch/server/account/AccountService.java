@@ -408,6 +408,7 @@ public final class AccountService implements AutoCloseable {
             pass.toText(),
             joinLimiter.drawJoinDelayMs(
                 joinRates.getRates(),
+                entry.title().id(),
                 location.directory().findShard(entry.title().id(), 0),
                 ThreadLocalRandom.current(),
                 MonotonicClock.readMs()),

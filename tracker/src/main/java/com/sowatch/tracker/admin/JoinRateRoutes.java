@@ -97,6 +97,6 @@ public final class JoinRateRoutes {
         .callNodes(control.getLayout().getValue().getMemberIds(), GET_RATES, true)
         .values()
         .forEach(response -> rates.putAll(response.ratesByShardId()));
-    return new JoinRates(rates);
+    return new JoinRates(rates, control.getRouting().listSplitShardIds());
   }
 }
