@@ -19,6 +19,11 @@ public final class JoinLimiter {
    */
   private static final double REDIRECTS_PER_JOIN = 4;
 
+  /**
+   * The shards of one tracker each offer all of its spare capacity, so their rates do not add up.
+   */
+  private static final int SHARDS_PER_TRACKER = 3;
+
   private static final class Bucket {
     /** The joins that have passed, less those that the rate has allowed since. */
     double admittedCount;
@@ -65,7 +70,9 @@ public final class JoinLimiter {
         chosenId = shardId;
       }
     }
-    double weight = Math.max(1, shardIds.size() / REDIRECTS_PER_JOIN);
+    double weight =
+        Math.max(
+            Math.min(shardIds.size(), SHARDS_PER_TRACKER), shardIds.size() / REDIRECTS_PER_JOIN);
     return drawDelayMs(rates, chosenId, weight, random, nowMs);
   }
 

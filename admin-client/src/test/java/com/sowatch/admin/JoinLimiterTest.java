@@ -51,8 +51,8 @@ class JoinLimiterTest {
   void splitTitleGetsTheRatesOfItsPartitionsAlthoughItsHomeShardIsFull() {
     var rates = new JoinRates(Map.of(0, 0.0, 1, 100.0, 2, 500.0), Map.of(7, List.of(0, 1, 2)));
 
-    assertThat(countAdmittedJoins(rates, 7, 4)).isEqualTo(2_500);
-    assertThat(countAdmittedJoins(rates, 8, 4)).isZero();
+    assertThat(countAdmittedJoins(rates, 7, 10)).isEqualTo(1_000);
+    assertThat(countAdmittedJoins(rates, 8, 10)).isZero();
   }
 
   @Test
