@@ -1,5 +1,6 @@
 package com.sowatch.admin;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,14 +16,14 @@ public final class JoinLimiter {
 
   /**
    * A shard can redirect this many joins in place of one that it admits. A split title's home shard
-   * redirects all of its joins, so the title gets at most this multiple of its shards' mean rate.
+   * redirects all of its joins, so the title gets at most this multiple of a shard's rate.
    */
   private static final double REDIRECTS_PER_JOIN = 4;
 
   /**
    * The shards of one tracker each offer all of its spare capacity, so their rates do not add up.
    */
-  private static final int SHARDS_PER_TRACKER = 3;
+  private static final double SHARDS_PER_TRACKER = 3;
 
   private static final class Bucket {
     /** The joins that have passed, less those that the rate has allowed since. */
@@ -55,25 +56,24 @@ public final class JoinLimiter {
   }
 
   /**
-   * Returns the {@code joinDelayMs} of one descriptor. A split title draws on all of its shards, in
-   * proportion to their rates, so a busy home shard does not delay its crowd.
+   * Returns the {@code joinDelayMs} of one descriptor. A split title's rate follows the lower
+   * quartile of its shards' rates: a few full shards, even its home, then refuse their own part of
+   * a crowd instead of delaying all of it.
    */
   public int drawJoinDelayMs(
       JoinRates rates, int titleId, int homeShardId, RandomGenerator random, long nowMs) {
-    List<Integer> shardIds = rates.shardIdsByTitleId().getOrDefault(titleId, List.of(homeShardId));
-    int chosenId = shardIds.get(0);
-    double totalRate = 0;
-    for (int shardId : shardIds) {
-      double rate = rates.ratesByShardId().getOrDefault(shardId, 0.0);
-      totalRate += rate;
-      if (rate > 0 && (rate == totalRate || random.nextDouble() * totalRate < rate)) {
-        chosenId = shardId;
-      }
+    Map<Integer, Double> shardRates = rates.ratesByShardId();
+    List<Integer> shardIds =
+        rates.shardIdsByTitleId().getOrDefault(titleId, List.of(homeShardId)).stream()
+            .filter(shardRates::containsKey)
+            .sorted(Comparator.comparing(shardRates::get))
+            .toList();
+    if (shardIds.isEmpty()) {
+      return 0;
     }
-    double weight =
-        Math.max(
-            Math.min(shardIds.size(), SHARDS_PER_TRACKER), shardIds.size() / REDIRECTS_PER_JOIN);
-    return drawDelayMs(rates, chosenId, weight, random, nowMs);
+    double multiple = Math.min(REDIRECTS_PER_JOIN, shardIds.size() / SHARDS_PER_TRACKER);
+    return drawDelayMs(
+        rates, shardIds.get(shardIds.size() / 4), 1 / Math.max(1, multiple), random, nowMs);
   }
 
   /** The same for a title that is hosted by {@code shardId} alone. */

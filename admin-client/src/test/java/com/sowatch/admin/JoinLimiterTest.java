@@ -49,10 +49,14 @@ class JoinLimiterTest {
 
   @Test
   void splitTitleGetsTheRatesOfItsPartitionsAlthoughItsHomeShardIsFull() {
-    var rates = new JoinRates(Map.of(0, 0.0, 1, 100.0, 2, 500.0), Map.of(7, List.of(0, 1, 2)));
+    var rates =
+        new JoinRates(
+            Map.of(0, 0.0, 1, 100.0, 2, 500.0, 3, 500.0),
+            Map.of(7, List.of(0, 1, 2, 3), 9, List.of(0, 2)));
 
     assertThat(countAdmittedJoins(rates, 7, 10)).isEqualTo(1_000);
     assertThat(countAdmittedJoins(rates, 8, 10)).isZero();
+    assertThat(countAdmittedJoins(rates, 9, 10)).as("with half of its shards full").isZero();
   }
 
   @Test
