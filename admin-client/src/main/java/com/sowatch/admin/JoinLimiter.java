@@ -56,15 +56,20 @@ public final class JoinLimiter {
   }
 
   /**
-   * Returns the {@code joinDelayMs} of one descriptor. A split title's rate follows the lower
+   * Returns the {@code joinDelayMs} of one descriptor. A widely split title's rate follows the lower
    * quartile of its shards' rates: a few full shards, even its home, then refuse their own part of
    * a crowd instead of delaying all of it.
    */
   public int drawJoinDelayMs(
       JoinRates rates, int titleId, int homeShardId, RandomGenerator random, long nowMs) {
     Map<Integer, Double> shardRates = rates.ratesByShardId();
+    List<Integer> splitIds = rates.shardIdsByTitleId().getOrDefault(titleId, List.of(homeShardId));
+    if (splitIds.size() <= 2 * SHARDS_PER_TRACKER && splitIds.contains(homeShardId)) {
+      // The home shard's tracker has a large part of such a title.
+      return drawJoinDelayMs(rates, homeShardId, random, nowMs);
+    }
     List<Integer> shardIds =
-        rates.shardIdsByTitleId().getOrDefault(titleId, List.of(homeShardId)).stream()
+        splitIds.stream()
             .filter(shardRates::containsKey)
             .sorted(Comparator.comparing(shardRates::get))
             .toList();

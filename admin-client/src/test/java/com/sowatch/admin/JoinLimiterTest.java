@@ -49,14 +49,16 @@ class JoinLimiterTest {
 
   @Test
   void splitTitleGetsTheRatesOfItsPartitionsAlthoughItsHomeShardIsFull() {
+    List<Integer> shardIds = IntStream.range(0, 9).boxed().toList();
     var rates =
         new JoinRates(
-            Map.of(0, 0.0, 1, 100.0, 2, 500.0, 3, 500.0),
-            Map.of(7, List.of(0, 1, 2, 3), 9, List.of(0, 2)));
+            shardIds.stream().collect(Collectors.toMap(id -> id, id -> id == 0 ? 0 : 100.0)),
+            Map.of(7, shardIds, 8, List.of(1), 9, List.of(0, 2)));
 
-    assertThat(countAdmittedJoins(rates, 7, 10)).isEqualTo(1_000);
-    assertThat(countAdmittedJoins(rates, 8, 10)).isZero();
-    assertThat(countAdmittedJoins(rates, 9, 10)).as("with half of its shards full").isZero();
+    assertThat(countAdmittedJoins(rates, 7, 4)).isEqualTo(2_500);
+    assertThat(countAdmittedJoins(rates, 8, 20)).as("moved").isEqualTo(500);
+    assertThat(countAdmittedJoins(rates, 9, 10)).as("half at home").isZero();
+    assertThat(countAdmittedJoins(rates, 10, 10)).as("not split").isZero();
   }
 
   @Test
