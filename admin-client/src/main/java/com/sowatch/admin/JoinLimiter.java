@@ -56,9 +56,9 @@ public final class JoinLimiter {
   }
 
   /**
-   * Returns the {@code joinDelayMs} of one descriptor. A widely split title's rate follows the lower
-   * quartile of its shards' rates: a few full shards, even its home, then refuse their own part of
-   * a crowd instead of delaying all of it.
+   * Returns the {@code joinDelayMs} of one descriptor. A widely split title's rate follows the
+   * lower quartile of its shards' rates: a few full shards, even its home, then refuse their own
+   * part of a crowd instead of delaying all of it.
    */
   public int drawJoinDelayMs(
       JoinRates rates, int titleId, int homeShardId, RandomGenerator random, long nowMs) {

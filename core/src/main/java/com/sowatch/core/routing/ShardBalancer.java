@@ -23,9 +23,11 @@ final class ShardBalancer {
   private static final double MIN_MOVED_SHARE = 2 * RETURN_SHARE;
   private static final double MAX_SHARD_RATIO = 1.1;
 
-  // A shard below either limit is not worth a move.
-  private static final int MIN_SHARD_VIEWER_COUNT = 10_000;
+  // A move costs each viewer and cached holder exchanges, and leaves their records behind. It is
+  // worth that for a large shard that is not nearly idle, or a smaller one on a nearly full thread.
+  private static final int MIN_LARGE_SIZE = 100_000;
   private static final double MIN_UTILIZATION = 0.25;
+  private static final int MIN_SIZE = 10_000;
 
   /** A failover distorts the rates, and a starved tracker keeps its shards, for less than this. */
   private static final int WINDOW_MS = 20_000;
@@ -84,11 +86,16 @@ final class ShardBalancer {
         .forEach(each -> targetRatios.put(each.getShardId(), maxRatios[each.getShardId()]));
     var round = new Round(routing, splits, meanSize, targetRatios, nowMs);
     settled.stream()
-        .filter(each -> each.size() >= MIN_SHARD_VIEWER_COUNT)
-        .filter(each -> each.utilization() >= MIN_UTILIZATION)
+        .filter(ShardBalancer::isWorthMoves)
         .filter(each -> minRatios[each.getShardId()] > MAX_SHARD_RATIO)
         .sorted(Comparator.comparingDouble(each -> -minRatios[each.getShardId()]))
         .forEach(source -> moveTitles(source, minRatios[source.getShardId()], round));
+  }
+
+  private static boolean isWorthMoves(ShardDemand demand) {
+    return demand.utilization() > ShardDemand.HIGH_UTILIZATION
+        ? demand.size() >= MIN_SIZE
+        : demand.size() >= MIN_LARGE_SIZE && demand.utilization() >= MIN_UTILIZATION;
   }
 
   /** {@code splits} and {@code targetRatios}, by shard id, include the moves so far. */

@@ -224,6 +224,12 @@ final class Controller implements AutoCloseable {
     }
     for (var transfer : transferPacer.selectTransfers(view, nowMs).entrySet()) {
       Placement group = transfer.getKey();
+      LOG.info(
+          "moving {} from node {} to node {}: {}",
+          group.groupId(),
+          view.findLeaderId(group),
+          transfer.getValue(),
+          describeReason(view, group));
       var command =
           LocalReplicas.GroupCommand.create(
               view, view.findLeaderId(group), group, List.of(transfer.getValue()));
@@ -232,6 +238,20 @@ final class Controller implements AutoCloseable {
           transferringGroupIds,
           () -> rpc.callNode(view.findLeaderId(group), LocalReplicas.TRANSFER_LEADERSHIP, command));
     }
+  }
+
+  private static String describeReason(ClusterView view, Placement group) {
+    int leaderId = view.findLeaderId(group);
+    int shardId = view.layout().groups().indexOf(group);
+    NodeLoad load = view.getLoad(leaderId);
+    if (!view.findEligibleLeaderIds(group).contains(leaderId)) {
+      return view.hasLateCommits(leaderId, group)
+          ? "its commits are late"
+          : "its node must not lead";
+    }
+    return load.isOverloaded(shardId)
+        ? "it needs %.0f%% of its thread".formatted(100 * load.getThread(shardId).utilization())
+        : "balancing";
   }
 
   /**

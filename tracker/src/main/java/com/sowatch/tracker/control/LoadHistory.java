@@ -34,6 +34,7 @@ final class LoadHistory {
   private static final int RECENT_SAMPLE_COUNT = 3;
 
   private static final double MEAN_COST_WEIGHT = 1.0 / 60;
+  private static final double STEAL_WEIGHT = 1.0 / 20;
 
   /** Below this many exchanges a second, wake-ups make up most of the cost. */
   private static final double MIN_BUSY_RATE = 2_000;
@@ -41,6 +42,7 @@ final class LoadHistory {
   private final Map<Integer, Deque<ThreadLoad>> windows = new HashMap<>();
   private final OverloadMemory overloadMemory;
   private double meanCost;
+  private double meanStealShare;
   private int leaderSampleCount;
   private List<Set<Integer>> shardIds = List.of();
 
@@ -50,7 +52,9 @@ final class LoadHistory {
   }
 
   /** Call once a second, with one sample for each serving thread. */
-  NodeLoad addSamples(List<ThreadLoad> samples, boolean hasSpareProcessors, long nowMs) {
+  NodeLoad addSamples(
+      List<ThreadLoad> samples, boolean hasSpareProcessors, double stealShare, long nowMs) {
+    meanStealShare += STEAL_WEIGHT * (stealShare - meanStealShare);
     List<Set<Integer>> newShardIds =
         samples.stream().map(sample -> sample.exchangesPerSecondByShardId().keySet()).toList();
     boolean isCold = leaderSampleCount <= COLD_SAMPLE_COUNT;
@@ -87,7 +91,7 @@ final class LoadHistory {
     }
     double overloadCost =
         overloadMemory.updateCost(
-            new NodeLoad(means, overloadedIndexes, 0, 0, false, hasSpareProcessors),
+            new NodeLoad(means, overloadedIndexes, 0, 0, false, hasSpareProcessors, meanStealShare),
             samples.stream().anyMatch(sample -> sample.utilization() >= OVERLOAD_UTILIZATION),
             nowMs);
     // The mean of a node that leads nothing would stay that of its overload.
@@ -97,7 +101,13 @@ final class LoadHistory {
     }
     boolean isSettling = isLeading && leaderSampleCount <= SETTLING_SAMPLE_COUNT;
     return new NodeLoad(
-        means, overloadedIndexes, overloadCost, meanCost, isSettling, hasSpareProcessors);
+        means,
+        overloadedIndexes,
+        overloadCost,
+        meanCost,
+        isSettling,
+        hasSpareProcessors,
+        meanStealShare);
   }
 
   private void updateMeanCost(List<ThreadLoad> samples) {

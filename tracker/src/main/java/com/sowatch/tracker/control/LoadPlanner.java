@@ -15,6 +15,10 @@ final class LoadPlanner {
   static final double SAFE_UTILIZATION = 0.6;
 
   private static final double MIN_GAIN = 0.2;
+
+  /** A machine is starved below this share of the median machine's speed. */
+  private static final double MIN_SPEED_RATIO = 0.7;
+
   private static final double COST_TOLERANCE = 0.1;
 
   /** A join costs at most this many further exchanges, and that cost moves with its shard. */
@@ -52,7 +56,7 @@ final class LoadPlanner {
 
   /**
    * Returns whether a shard's thread on {@code targetId} would be within {@code maxUtilization}, or
-   * about as loaded as it is now.
+   * about as loaded as it is now, on a machine that is not starved.
    */
   static boolean hasCapacity(
       ClusterView view, Placement group, int targetId, double maxUtilization) {
@@ -60,8 +64,20 @@ final class LoadPlanner {
     int shardId = view.layout().groups().indexOf(group);
     double utilization = view.getLoad(leaderId).getThread(shardId).utilization();
     return targetId == leaderId
-        || predictThreadUtilization(view, group, targetId, 1)
-            <= Math.max(maxUtilization, utilization + MIN_GAIN / 2);
+        || (!isStarved(view, targetId)
+            && predictThreadUtilization(view, group, targetId, 1)
+                <= Math.max(maxUtilization, utilization + MIN_GAIN / 2));
+  }
+
+  /** Such a node stalls and loses elections, even while its threads are far from full. */
+  private static boolean isStarved(ClusterView view, int nodeId) {
+    double[] speeds =
+        view.reports().values().stream()
+            .mapToDouble(report -> 1 - report.load().stealShare())
+            .sorted()
+            .toArray();
+    return 1 - view.getLoad(nodeId).stealShare()
+        < MIN_SPEED_RATIO * speeds[(speeds.length - 1) / 2];
   }
 
   /** Returns each node's cost of an exchange over the median's, ignoring small differences. */

@@ -15,6 +15,7 @@ import java.util.Objects;
  * @param meanCost over all threads and about the last minute in which the node was busy; or 0
  * @param isSettling whether the process leads, but has led too briefly to have its full capacity
  * @param hasSpareProcessors whether its serving threads do not compete for processors
+ * @param stealShare of its machine's runnable time, over about the last 20 s
  */
 public record NodeLoad(
     List<ThreadLoad> threads,
@@ -22,17 +23,19 @@ public record NodeLoad(
     double overloadCost,
     double meanCost,
     Boolean isSettling,
-    Boolean hasSpareProcessors) {
+    Boolean hasSpareProcessors,
+    Double stealShare) {
   static final NodeLoad IDLE =
-      new NodeLoad(List.of(ThreadLoad.IDLE), List.of(), 0, 0, false, false);
+      new NodeLoad(List.of(ThreadLoad.IDLE), List.of(), 0, 0, false, false, 0.0);
 
   static final double MIN_BUSY_RATE = 250;
   private static final double MIN_BUSY_UTILIZATION = 0.2;
 
   public NodeLoad {
     isSettling = Objects.requireNonNullElse(isSettling, false); // dc6fd203 does not send it.
-    hasSpareProcessors =
-        Objects.requireNonNullElse(hasSpareProcessors, false); // Nor 92c502a9 this.
+    // 92c502a9 sends neither of these.
+    hasSpareProcessors = Objects.requireNonNullElse(hasSpareProcessors, false);
+    stealShare = Objects.requireNonNullElse(stealShare, 0.0);
   }
 
   static double sumRates(ThreadLoad thread) {

@@ -41,8 +41,8 @@ final class NodeReporter {
   private final DiskProbe diskProbe;
   private final LinkProbe linkProbe;
   private final ClockProbe clockProbe;
-  private final LoadHistory loadHistory =
-      new LoadHistory(new SpeedProbe(Path.of("/proc"))::measureSpeed);
+  private final SpeedProbe speedProbe = new SpeedProbe(Path.of("/proc"));
+  private final LoadHistory loadHistory = new LoadHistory(speedProbe::measureSpeed);
   private final IsolationDetector isolationDetector = new IsolationDetector();
   private final StaleCopyDetector staleCopyDetector = new StaleCopyDetector();
   private final LateShardDetector lateShardDetector = new LateShardDetector();
@@ -136,7 +136,9 @@ final class NodeReporter {
     long sampleMs = MonotonicClock.readMs();
     List<ThreadLoad> threads = dataPlane.getLoads();
     boolean hasSpareProcessors = Runtime.getRuntime().availableProcessors() >= threads.size();
-    load = loadHistory.addSamples(threads, hasSpareProcessors, sampleMs);
+    load =
+        loadHistory.addSamples(
+            threads, hasSpareProcessors, speedProbe.measureStealShare(), sampleMs);
     // Read first, so that a shard that leaves meanwhile does not count as led and timely.
     List<Integer> lateIds = dataPlane.getLateShardIds();
     List<Integer> ledIds = List.copyOf(dataPlane.getLedShardIds());

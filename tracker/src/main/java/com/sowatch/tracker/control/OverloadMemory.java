@@ -12,11 +12,11 @@ import java.util.function.LongFunction;
 final class OverloadMemory {
   static final Duration MIN_RETENTION = Duration.ofMinutes(10);
 
-  /** A recovery counts no sooner, since other nodes' windows may still show the same overload. */
-  static final int MIN_HOLD_MS = 10_000;
+  /** A recovery counts no sooner, since steal comes and goes, and each move redirects a shard. */
+  static final int MIN_HOLD_MS = 30_000;
 
   /** Under a CPU quota, a node is fast exactly while it leads nothing. */
-  private static final int HOLD_FACTOR = 5;
+  private static final int HOLD_FACTOR = 4;
 
   /** An overload this soon after a change of shards shows that the node had not recovered. */
   private static final int RETRY_MS = 30_000;

@@ -38,6 +38,7 @@ public final class SpeedProbe {
 
   private final Path procDirectory;
   private @Nullable Reading previous;
+  private @Nullable Times previousMachine;
 
   public SpeedProbe(Path procDirectory) {
     this.procDirectory = procDirectory;
@@ -66,6 +67,21 @@ public final class SpeedProbe {
     }
     Times machine = Times.ZERO.addInterval(start.machine, end.machine);
     return OptionalDouble.of(process.computeRunShare() * machine.computeRunShare());
+  }
+
+  /**
+   * Returns the share of the machine's runnable time that was stolen since the previous call, or 0.
+   * Reads one file.
+   */
+  public double measureStealShare() {
+    Times start = previousMachine;
+    try {
+      Times end = readMachineTimes();
+      previousMachine = end;
+      return start == null ? 0 : 1 - Times.ZERO.addInterval(start, end).computeRunShare();
+    } catch (IOException | IndexOutOfBoundsException | NumberFormatException e) {
+      return 0;
+    }
   }
 
   /** The fields are user, nice, system, idle, iowait, irq, softirq and steal. */

@@ -138,6 +138,7 @@ class BusyMoveTest extends ModelCluster {
         isSlow ? Math.min(1, utilization) / shardRate : 0,
         0,
         false,
-        false);
+        false,
+        0.0);
   }
 }

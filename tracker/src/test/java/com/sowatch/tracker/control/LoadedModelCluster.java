@@ -58,7 +58,10 @@ abstract class LoadedModelCluster extends ModelCluster {
                 .toList();
         LoadHistory history =
             histories.computeIfAbsent(nodeId, _ -> new LoadHistory(_ -> measureSpeed(nodeId)));
-        loads.put(nodeId, history.addSamples(samples, hasSpareProcessors, nowMs));
+        loads.put(
+            nodeId,
+            history.addSamples(
+                samples, hasSpareProcessors, 1 - measureSpeed(nodeId).orElseThrow(), nowMs));
       }
       movedGroups.addAll(runPacer(nowMs).keySet());
     }

@@ -130,7 +130,13 @@ abstract class ModelCluster {
               loads.getOrDefault(
                   node.id(),
                   new NodeLoad(
-                      List.of(new ThreadLoad(0, exchangeRates)), List.of(), 0, 0, false, false)),
+                      List.of(new ThreadLoad(0, exchangeRates)),
+                      List.of(),
+                      0,
+                      0,
+                      false,
+                      false,
+                      0.0)),
               clientContacts.getOrDefault(node.id(), IsolationDetector.ClientContact.UNKNOWN),
               failedDiskIds.contains(node.id()),
               staleCopyIds.contains(node.id()),

@@ -45,9 +45,9 @@ class StarvedNodeTest extends LoadedModelCluster {
     assertThat(createView().planSuccessors()).doesNotContain(STARVED_ID);
     speeds.clear();
 
-    runCluster(10);
+    runCluster(20);
     assertThat(createView().planSuccessors()).contains(STARVED_ID);
-    runCluster(50);
+    runCluster(40);
 
     assertSpreadIsAtMostOne(this::countShards);
     assertThat(countShards(STARVED_ID)).isEqualTo(2);
@@ -89,6 +89,18 @@ class StarvedNodeTest extends LoadedModelCluster {
     runCluster(120);
 
     assertThat(refusingSeconds).isZero();
+  }
+
+  @Test
+  void starvedNodeThatWasNeverOverloadedGetsNoShardAndIsNoSuccessor() {
+    shardUtilization = 0.2;
+    speeds.put(STARVED_ID, 0.3);
+    deadIds.add(STARVED_ID);
+    runCluster(60);
+    deadIds.clear();
+
+    assertThat(runCluster(60)).isEmpty();
+    assertThat(createView().planSuccessors()).doesNotContain(STARVED_ID);
   }
 
   @Test

@@ -16,9 +16,11 @@ class SpeedProbeTest {
     var probe = new SpeedProbe(procDirectory);
     writeCounters(1_000, 5_000, 7_000, 9_000);
     assertThat(probe.measureSpeed(0)).isEmpty();
+    assertThat(probe.measureStealShare()).isZero();
 
     writeCounters(1_100, 5_100, 7_300, 9_100);
 
+    assertThat(probe.measureStealShare()).isEqualTo(0.5);
     assertThat(probe.measureSpeed(1_000)).hasValue(0.5 * 0.75);
     assertThat(probe.measureSpeed(2_000)).hasValue(1);
     assertThat(probe.measureSpeed(60_000)).isEmpty();
