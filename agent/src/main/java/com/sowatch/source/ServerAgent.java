@@ -7,7 +7,6 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Limits;
-import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Reply;
@@ -20,8 +19,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A server's logic toward the trackers: it registers its titles and a budget with one group of
- * shards, so that more shards add no work for it. Single-threaded and free of I/O; call {@link #poll} after
+ * A server's logic toward the trackers: it registers its titles and a budget with every shard, so
+ * that any shard can host any swarm. Single-threaded and free of I/O; call {@link #poll} after
  * every other method.
  */
 public final class ServerAgent implements TrackerClient.Delegate {
@@ -33,11 +32,6 @@ public final class ServerAgent implements TrackerClient.Delegate {
 
   static final int MIN_REGISTRATION_SPACING_MS = 200;
 
-  /** The most shards in a group, when the server starts. */
-  static final int MAX_GROUP_SIZE = 12;
-
-  private final int groupCount;
-  private int nextShardId;
   private final TrackerClient client;
   private final RandomGenerator random;
   private final BitSet confirmedShardIds = new BitSet();
@@ -68,10 +62,8 @@ public final class ServerAgent implements TrackerClient.Delegate {
         new TrackerClient(
             incarnation, port, slotCount, true, directory, reporter, this, random, nowMs);
     client.actAsServer();
-    groupCount = Numbers.ceilDiv(directory.getShardCount(), MAX_GROUP_SIZE);
-    nextShardId = Math.floorMod(incarnation, groupCount);
-    for (; nextShardId < directory.getShardCount(); nextShardId += groupCount) {
-      client.openLink(directory.getRoute(nextShardId), nowMs);
+    for (int shardId = 0; shardId < directory.getShardCount(); shardId++) {
+      client.openLink(directory.getRoute(shardId), nowMs);
     }
     spreadRegistrations(nowMs);
   }
@@ -165,10 +157,12 @@ public final class ServerAgent implements TrackerClient.Delegate {
     if (reply.route() != null && reply.route().shardCount() > route.shardCount()) {
       route = reply.route();
     }
-    for (; nextShardId < route.shardCount() && !isStopping; nextShardId += groupCount) {
+    for (int shardId = client.getLinks().size();
+        shardId < route.shardCount() && !isStopping;
+        shardId++) {
       // Any tracker answers with the route of a shard that it does not lead.
       registerHoldings(
-          client.openLink(new Route(nextShardId, 0, route.shardCount(), route.replicas()), nowMs),
+          client.openLink(new Route(shardId, 0, route.shardCount(), route.replicas()), nowMs),
           buildHoldings(registeredTitleIds),
           nowMs);
     }
