@@ -35,7 +35,7 @@ final class MemberDemand {
     int memberCount = sample.exchangeCount - sample.admittedJoinCount - sample.refusedJoinCount;
     recentRate.addEvents(memberCount, elapsedMs);
     meanRate.addEvents(memberCount, elapsedMs);
-    if (returningRate == 0 && !isPaced && recentRate.getPerSecond() < earlierRate / 2) {
+    if (returningRate == 0 && !isPaced && recentRate.getPerSecond() < earlierRate / 4) {
       returningRate = earlierRate;
       outageStartMs = nowMs;
     }
