@@ -185,6 +185,21 @@ class ShardAnswerTest {
         .matches(wake -> wake.peerId() < 300);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void overloadedShardWakesNoPeer(int queueMs) {
+    ScriptedClient peer = fixture.addViewer(0);
+    peer.slotCount = 0;
+    peer.wakeShardId = 1;
+    peer.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(0, 50)));
+    fixture.addServer(4, 9);
+    fixture.shard.setQueueMs(queueMs);
+
+    fixture.findSourceId(0, 5);
+
+    assertThat(fixture.shard.takeWakeRequests()).hasSize(1 - queueMs);
+  }
+
   @Test
   void peersLastFreeWindowIsFoundAmongHundredsOfBusyPeers() {
     for (int i = 0; i <= 600; i++) {

@@ -13,8 +13,8 @@ import java.util.Set;
  * forgotten, or a queue forms again.
  */
 final class QueueLimitEstimator {
-  /** Well above the time for which a socket stays unread. */
-  private static final int MIN_DELAY_MS = 120;
+  /** Well above the time for which a socket stays unread, and below a refresh's timeout. */
+  private static final int MIN_DELAY_MS = 200;
 
   // A period has this much evidence. Less may be a burst, reordering, or one server's own network.
   private static final int MIN_PERIOD_MS = 300;

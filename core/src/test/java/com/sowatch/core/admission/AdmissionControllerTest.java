@@ -23,7 +23,6 @@ class AdmissionControllerTest {
   private final TrackerCapacity node = new TrackerCapacity(0);
   private final AdmissionController controller =
       new AdmissionController(meter, node, new SplittableRandom(1), 0);
-  private int durationMs = 20_000;
   private int echoAgeMs = 300;
   private int receivedPerHandledCount = 1;
 
@@ -78,6 +77,13 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void lateCopiesOfExchangesThatArrivedChangeNothing() {
+    runRetries(index -> index % 1_900, 0);
+
+    assertNoPacketLimit();
+  }
+
+  @Test
   void retriesAtBusyProcessorThatKeepsUpSetPacketLimit() {
     runRetries(index -> index, 5);
 
@@ -96,8 +102,7 @@ class AdmissionControllerTest {
 
   @Test
   void saturatedProcessorRefusesOnlyJoinsAndAuditsWithRetryTime() {
-    durationMs = 90_000;
-    runRetries(index -> index, 5);
+    runRetries(index -> index, 5, 0, 90_000);
 
     assertThat(Purpose.values())
         .filteredOn(purpose -> controller.findRefusal(purpose, Standing.ORDINARY, 0) != null)
@@ -105,6 +110,28 @@ class AdmissionControllerTest {
     Refusal refusal = controller.findRefusal(Purpose.JOIN, Standing.ORDINARY, 0);
     assertThat(refusal.reason()).isEqualTo(RefusalReason.OVERLOADED);
     assertThat(refusal.retryAfterMs()).isBetween(2_000, 6_000);
+  }
+
+  @Test
+  void briefSaturationRefusesNoUsualJoin() {
+    runRetries(index -> index, 0, 0, 5_000);
+    receivedPerHandledCount = 2;
+
+    runRetries(index -> index, 5, 5_000, 15_000);
+
+    assertThat(controller.getAdmission().queueMs()).isPositive();
+    assertThat(controller.findRefusal(Purpose.JOIN, Standing.ORDINARY, 15_000)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"24000, true", "90000, false"})
+  void saturatedLeaderAdmitsUsualJoinsWhileItIsNew(int endMs, boolean isAdmitted) {
+    receivedPerHandledCount = 2;
+    runRetries(index -> index, 5, 0, 70_000);
+    controller.recordLeadershipStart(70_000);
+    runRetries(index -> index, 5, 70_000, 70_000 + endMs);
+
+    assertThat(controller.getAdmission().joinsPerSecond() > 5).isEqualTo(isAdmitted);
   }
 
   @ParameterizedTest
@@ -146,8 +173,12 @@ class AdmissionControllerTest {
 
   /** With a {@code costMs}, the thread never empties its queue. */
   private void runRetries(LongUnaryOperator peerIds, int costMs) {
+    runRetries(peerIds, costMs, 0, 20_000);
+  }
+
+  private void runRetries(LongUnaryOperator peerIds, int costMs, long startMs, long endMs) {
     var demand = new Demand(1, 0, 1, 1, 0, false, false);
-    for (long nowMs = 0; nowMs < durationMs; nowMs += 5) {
+    for (long nowMs = startMs; nowMs < endMs; nowMs += 5) {
       for (int i = 0; i < receivedPerHandledCount; i++) {
         meter.recordReceipt(nowMs);
       }

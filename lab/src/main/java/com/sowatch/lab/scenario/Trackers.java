@@ -56,6 +56,7 @@ public record Trackers(
    * @param coldCostFactor multiplies that time at a restart
    * @param compileTime after a restart, in which that factor falls to 1
    * @param packetQueue how long datagrams beyond {@code packetLimit} may wait, as in a tunnel
+   * @param measuresSendLoss false if {@code sendLimit} applies outside the machine
    */
   public record Timing(
       @Default("5ms") @Range(max = 60) Duration commitDelay,
@@ -68,7 +69,8 @@ public record Trackers(
       @Default("true") boolean measuresSchedulingDelay,
       @Default("4") @Range(min = 1, max = 100) double coldCostFactor,
       @Default("20s") @Range(min = 0.001) Duration compileTime,
-      @Default("0s") @Range(max = 60) Duration packetQueue) {}
+      @Default("0s") @Range(max = 60) Duration packetQueue,
+      @Default("true") boolean measuresSendLoss) {}
 
   public boolean hasCapacityLimit() {
     return packetLimit != null || sendLimit != null || cpuLimit != null;

@@ -110,7 +110,7 @@ final class CapacityLimits {
 
   /** Passes the device's counts since the previous call to {@code throttle}. */
   void reportSendLoss(SendThrottle throttle) {
-    throttle.recordLoss(sentCount, droppedCount);
+    throttle.recordLoss(sentCount, settings.timing().measuresSendLoss() ? droppedCount : 0);
     sentCount = 0;
     droppedCount = 0;
   }

@@ -96,6 +96,53 @@ class OverloadTest {
     assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
   }
 
+  @Test
+  void burstThatAnOutsidePolicerDropsCausesNoLastingCollapse() throws IOException {
+    Measurements run =
+        runScenario(
+            "send_limit: 1.5, timing: {measures_send_loss: false}",
+            "{at: 10s, event: slow_tracker_disk, tracker: all, duration: 3s, commit_delay: 900ms}");
+
+    assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 20, 60))
+        .isGreaterThan(3 * sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 0, 10));
+    assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
+  }
+
+  @Test
+  void membersAboveAnOutsidePolicerOfRepliesArePaced() throws IOException {
+    Measurements run = runScenario("send_limit: 0.7, timing: {measures_send_loss: false}", "");
+
+    assertThat(countLateReplies(run, 60))
+        .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS, 60, 100) / 20);
+  }
+
+  @Test
+  void queueInFrontOfTheSocketPacesViewersBeforeRepliesAreLate() throws IOException {
+    Measurements run =
+        runScenario(
+            "packet_limit: 1.6, timing: {packet_queue: 3s}",
+            "{at: 10s, event: throttle_tracker, tracker: all, duration: 20s, share: 0.55}",
+            1,
+            100);
+
+    assertThat(countLateReplies(run, 0)).isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
+    assertThat(sumSeries(run, Metric.PACED_REPLIES, 10, 20)).isPositive();
+    assertThat(sumSeries(run, Metric.PACED_REPLIES, 70, 100)).isZero();
+    assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
+  }
+
+  @Test
+  void slowSecondsRefuseNoJoinAndUnlistFewPeers() throws IOException {
+    Measurements run =
+        runScenario(
+            "cpu_limit: 1.6",
+            "{at: 10s, event: throttle_tracker, tracker: all, duration: 2s, share: 0.15}");
+
+    assertThat(run.getTotal(Metric.REFUSED_LIST_REQUESTS)).isZero();
+    assertThat(run.getTotal(Metric.EXPIRED_PEER_MS)).isLessThan(run.getTotal(Metric.PEER_MS) / 200);
+    assertThat(sumSeries(run, Metric.PACED_REPLIES, 30, 100)).isZero();
+  }
+
   /** A run can stay below the limit by chance, so the bug is fixed only once all do. */
   @ExpectedFailure("limit-probe")
   @Test
