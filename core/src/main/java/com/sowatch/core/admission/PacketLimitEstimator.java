@@ -140,7 +140,7 @@ final class PacketLimitEstimator {
       silentMs = nowMs;
     }
     int retryCount = period.retryCount;
-    if (nowMs - silentMs < OUTAGE_RECOVERY_MS) {
+    if (nowMs - silentMs < OUTAGE_RECOVERY_MS && !isThrottled) {
       // Ignoring the usual retries too would make the detector forget their share.
       retryCount = Math.min(retryCount, detector.computeUsualRetryCount(period.urgentCount));
     }

@@ -108,7 +108,8 @@ final class QueueLimitEstimator {
     received.addEvents(sample.exchangeCount, elapsedMs);
     if (delayMs == 0) {
       limit *= StrictMath.pow(2, (double) elapsedMs / DOUBLING_MS);
-      if (received.getPerSecond() > RECOVERY_FACTOR * limit || limit > MAX_HEADROOM * measuredRate) {
+      if (received.getPerSecond() > RECOVERY_FACTOR * limit
+          || limit > MAX_HEADROOM * measuredRate) {
         limit = Double.POSITIVE_INFINITY;
       }
     }

@@ -38,14 +38,20 @@ public final class SendThrottle {
   /** Of the received rate. It bounds the harm if the drops have another cause than the rate. */
   private static final double MIN_RATE_SHARE = 0.4;
 
-  // Between these waits, the discarded share rises from 0 to 1. A list request is repeated at 100.
-  private static final int MIN_DISCARD_WAIT_MS = 10;
-  private static final int MAX_DISCARD_WAIT_MS = 60;
+  // Between these waits, the discarded share rises from 0 to 1. The batches of one tick take up to
+  // 40 ms without any excess, and a refresh is repeated at 250.
+  private static final int MIN_DISCARD_WAIT_MS = 60;
+  private static final int MAX_DISCARD_WAIT_MS = 200;
+
+  /** A rate that the device has carried in one of this many periods is not the cause of a loss. */
+  private static final int CARRIED_PERIOD_COUNT = 15;
 
   private static final int RATE_WINDOW_MS = 500;
 
   private final MovingRate sentRate = new MovingRate(RATE_WINDOW_MS);
   private final MovingRate receivedRate = new MovingRate(RATE_WINDOW_MS);
+  private final double[] carriedRates = new double[CARRIED_PERIOD_COUNT];
+  private int periodIndex;
   private int periodSentCount;
   private int periodReceivedCount;
   private double increase;
@@ -59,7 +65,8 @@ public final class SendThrottle {
   public synchronized void recordLoss(long sentCount, long droppedCount) {
     sentRate.addEvents(periodSentCount, PERIOD_MS);
     receivedRate.addEvents(periodReceivedCount, PERIOD_MS);
-    double rate = Math.max(sentRate.getPerSecond(), 1_000.0 * periodSentCount / PERIOD_MS);
+    double periodRate = 1_000.0 * periodSentCount / PERIOD_MS;
+    double rate = Math.max(sentRate.getPerSecond(), periodRate);
     periodSentCount = 0;
     periodReceivedCount = 0;
     double loss = (double) droppedCount / Math.max(MIN_PACKET_COUNT, sentCount + droppedCount);
@@ -71,8 +78,13 @@ public final class SendThrottle {
         isCongested
             ? Math.min(maxPerSecond, MAX_HEADROOM * rate) * (1 - Math.min(loss, MAX_DECREASE))
             : maxPerSecond * (1 + increase);
-    maxPerSecond =
-        Math.max(newRate, Math.max(MIN_RATE, MIN_RATE_SHARE * receivedRate.getPerSecond()));
+    periodIndex = (periodIndex + 1) % CARRIED_PERIOD_COUNT;
+    carriedRates[periodIndex] = Math.min(periodRate, maxPerSecond) * (1 - loss);
+    double minRate = Math.max(MIN_RATE, MIN_RATE_SHARE * receivedRate.getPerSecond());
+    for (double carriedRate : carriedRates) {
+      minRate = Math.max(minRate, carriedRate);
+    }
+    maxPerSecond = Math.max(newRate, minRate);
   }
 
   /** Returns in how many milliseconds {@code datagramCount} datagrams may be sent together. */

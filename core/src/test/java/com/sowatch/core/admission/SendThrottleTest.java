@@ -51,6 +51,24 @@ class SendThrottleTest {
   }
 
   @Test
+  void stallsOfTheDeviceDiscardNoRequest() {
+    for (int i = 0; i < 20; i++) {
+      assertThat(runPeriods(50_000, 200_000, 0, 3)).isEqualTo(50_000);
+      assertThat(runPeriods(50_000, 30_000, 0, 1)).isEqualTo(50_000);
+    }
+  }
+
+  @Test
+  void batchesOfOneTickDiscardNoRequest() {
+    runTraffic(100_000, 50_000, 0, 5);
+    nowMs += 500;
+
+    throttle.reserveDatagrams(2_000, nowMs);
+
+    assertThat(throttle.getDiscardedShare(nowMs)).isZero();
+  }
+
+  @Test
   void lossAtAnyRateLeavesPartOfTheRequestsAnswered() {
     runTraffic(100_000, 200_000, 500, 10);
 
@@ -59,8 +77,13 @@ class SendThrottleTest {
 
   /** Returns the mean rate of replies. Rates are for each second. */
   private double runTraffic(int requestRate, int deviceRate, int otherDropCount, int seconds) {
+    return runPeriods(
+        requestRate, deviceRate, otherDropCount, 1_000 * seconds / SendThrottle.PERIOD_MS);
+  }
+
+  private double runPeriods(int requestRate, int deviceRate, int otherDropCount, int periodCount) {
     long totalCount = 0;
-    for (int period = 0; period < 1_000 * seconds / SendThrottle.PERIOD_MS; period++) {
+    for (int period = 0; period < periodCount; period++) {
       int replyCount = 0;
       for (int tick = 0; tick < SendThrottle.PERIOD_MS / TICK_MS; tick++) {
         nowMs += TICK_MS;
@@ -74,6 +97,6 @@ class SendThrottleTest {
       throttle.recordLoss(sentCount, replyCount - sentCount + otherDropCount);
       totalCount += replyCount;
     }
-    return (double) totalCount / seconds;
+    return 1_000.0 * totalCount / (periodCount * SendThrottle.PERIOD_MS);
   }
 }
