@@ -96,20 +96,32 @@ final class BusyMoveFilter {
               .flatMap(other -> other.keySet().stream())
               .noneMatch(other -> view.findLeaderId(other) == targetId && isBusy(view, other));
     }
+    double maxCount =
+        MAX_SHARD_COUNT_OVER_MEAN * leaderIds.size() / view.layout().getMemberIds().size();
+    boolean hasLasted =
+        nowMs - overloadStartMsByNodeId.getOrDefault(sourceId, nowMs) >= MIN_OVERLOAD_MS;
+    // A move's redirects can make a healthy node infer a packet limit, and cause the next move.
+    NodeLoad source = view.getLoad(sourceId);
+    if (!hasLasted
+        && source.hasSpareProcessors()
+        && source.getSharedUtilization() >= LoadHistory.OVERLOAD_UTILIZATION
+        && sourceCount <= maxCount
+        && !LoadPlanner.isStarved(view, sourceId)) {
+      return false;
+    }
     if (targetCount < sourceCount) {
       return true;
     }
-    double meanCount = (double) leaderIds.size() / view.layout().getMemberIds().size();
-    ThreadLoad thread = view.getLoad(sourceId).getThread(getShardId(view, group));
+    ThreadLoad thread = source.getThread(getShardId(view, group));
     // Two shards on one thread overload it for as long as they stay.
     boolean isUrgent =
         thread.utilization() >= URGENT_UTILIZATION
             || thread.exchangesPerSecondByShardId().size() > 1
-            || nowMs - overloadStartMsByNodeId.getOrDefault(sourceId, nowMs) >= MIN_OVERLOAD_MS;
-    return isUrgent && targetCount < MAX_SHARD_COUNT_OVER_MEAN * meanCount;
+            || hasLasted;
+    return isUrgent && targetCount < maxCount;
   }
 
-  private static boolean isBusy(ClusterView view, Placement group) {
+  static boolean isBusy(ClusterView view, Placement group) {
     return !group.isControlGroup()
         && view.getLoad(view.findLeaderId(group)).getDemand(getShardId(view, group))
             >= MIN_BUSY_RATE;

@@ -94,6 +94,7 @@ final class LeaderPlanner {
   private boolean moveLeadershipFrom(int sourceId) {
     Map<Integer, Placement> reachedBy = new HashMap<>();
     Deque<Integer> queue = new ArrayDeque<>(List.of(sourceId));
+    boolean mayChain = isChainWorthMoves(sourceId);
     while (!queue.isEmpty()) {
       int nodeId = queue.remove();
       if (countShards(nodeId) <= countShards(sourceId) - 2) {
@@ -107,6 +108,7 @@ final class LeaderPlanner {
       for (Map.Entry<Placement, Integer> each : leaderIds.entrySet()) {
         for (int targetId : eligibleIds.getOrDefault(each.getKey(), List.of())) {
           if (each.getValue() == nodeId
+              && (mayChain || nodeId == sourceId)
               && targetId != sourceId
               && reachedBy.putIfAbsent(targetId, each.getKey()) == null) {
             queue.add(targetId);
@@ -115,6 +117,18 @@ final class LeaderPlanner {
       }
     }
     return false;
+  }
+
+  /** Each move of a busy shard is costly, so a chain must relieve a node above the even count. */
+  private boolean isChainWorthMoves(int sourceId) {
+    long targetCount =
+        eligibleIds.entrySet().stream()
+            .flatMap(each ->
+                each.getValue().stream().filter(id -> id != view.findLeaderId(each.getKey())))
+            .distinct()
+            .count();
+    return countShards(sourceId) > Math.ceilDiv(eligibleIds.size(), Math.max(1, targetCount))
+        || eligibleIds.keySet().stream().noneMatch(group -> BusyMoveFilter.isBusy(view, group));
   }
 
   private boolean mustMove(Placement group) {

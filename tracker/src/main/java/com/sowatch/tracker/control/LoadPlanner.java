@@ -40,7 +40,7 @@ final class LoadPlanner {
       double maxUtilization = Math.min(1, source.getThread(shardId).utilization() - MIN_GAIN);
       double joinFactor = computeJoinFactor(view, shards, shardId);
       view.findEligibleLeaderIds(group).stream()
-          .filter(id -> id != view.findLeaderId(group))
+          .filter(id -> id != view.findLeaderId(group) && !isStarved(view, id))
           .filter(id -> predictThreadUtilization(view, group, id, joinFactor) <= maxUtilization)
           .filter(id -> predictSharedUtilization(view, group, id) <= maxUtilization)
           .forEach(id -> transfers.add(Map.entry(group, id)));
@@ -70,7 +70,7 @@ final class LoadPlanner {
   }
 
   /** Such a node stalls and loses elections, even while its threads are far from full. */
-  private static boolean isStarved(ClusterView view, int nodeId) {
+  static boolean isStarved(ClusterView view, int nodeId) {
     double[] speeds =
         view.reports().values().stream()
             .mapToDouble(report -> 1 - report.load().stealShare())

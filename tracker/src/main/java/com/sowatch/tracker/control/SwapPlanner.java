@@ -23,7 +23,12 @@ final class SwapPlanner {
       return Map.of();
     }
     List<Integer> leaderIds = new ArrayList<>(view.findShardLeaderIds());
-    List<List<Integer>> targetIds = shards.stream().map(view::findTargetIds).toList();
+    // A swap only prepares for a failure, which is not worth redirecting two busy shards.
+    List<List<Integer>> targetIds =
+        shards.stream()
+            .map(shard ->
+                BusyMoveFilter.isBusy(view, shard) ? List.<Integer>of() : view.findTargetIds(shard))
+            .toList();
     long minCost = computeCost(view.layout(), leaderIds);
     Map<Placement, Integer> bestSwap = Map.of();
     for (int first = 0; first < shards.size(); first++) {

@@ -189,7 +189,19 @@ class LoadPlacementTest extends LoadedModelCluster {
   }
 
   @Test
+  void busyShardsAreNeverSwapped() {
+    foundCluster(6, 12);
+    LeaderPlanner.planTransfers(createView())
+        .forEach((group, targetId) -> leaderIds.put(group.groupId(), targetId));
+    assertThat(SwapPlanner.planSwap(createView())).isNotEmpty();
+
+    assertThat(runCluster(60)).isEmpty();
+    assertThat(createView().isBalanced()).isTrue();
+  }
+
+  @Test
   void swapWaitsUntilLongAfterAnOverload() {
+    shardRate = BusyMoveFilter.MIN_BUSY_RATE / 2.0;
     foundCluster(6, 12);
     LeaderPlanner.planTransfers(createView())
         .forEach((group, targetId) -> leaderIds.put(group.groupId(), targetId));

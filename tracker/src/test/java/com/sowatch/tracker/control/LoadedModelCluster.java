@@ -21,6 +21,7 @@ abstract class LoadedModelCluster extends ModelCluster {
   private final Random noise = new Random(1);
   final Map<Integer, Double> shardSizes = new HashMap<>();
   final Map<Integer, Double> burstFactors = new HashMap<>();
+  double shardRate = RATE;
   double shardUtilization = 0.3;
   double maxUtilization;
 
@@ -29,6 +30,9 @@ abstract class LoadedModelCluster extends ModelCluster {
 
   /** Whether a node gets its full speed while it leads nothing, as under a CPU quota. */
   boolean isIdleNodeFast;
+
+  /** By node id, the use of a packet limit, which all of its threads report. */
+  final Map<Integer, Double> packetLimitUses = new HashMap<>();
 
   boolean hasSpareProcessors;
 
@@ -80,7 +84,7 @@ abstract class LoadedModelCluster extends ModelCluster {
       if (shardLeaderIds.get(shardId) == nodeId) {
         double size =
             shardSizes.getOrDefault(shardId, 1.0) * burstFactors.getOrDefault(nodeId, 1.0);
-        rates.put(shardId, size * RATE * noise.nextDouble(0.95, 1.05));
+        rates.put(shardId, size * shardRate * noise.nextDouble(0.95, 1.05));
         totalSize += size;
       }
     }
@@ -92,6 +96,6 @@ abstract class LoadedModelCluster extends ModelCluster {
             * noise.nextDouble(0.95, 1.05);
     refusingSeconds += utilization >= 0.9 ? 1 : 0;
     maxUtilization = Math.max(maxUtilization, utilization);
-    return new ThreadLoad(utilization, rates);
+    return new ThreadLoad(Math.max(utilization, packetLimitUses.getOrDefault(nodeId, 0.0)), rates);
   }
 }

@@ -104,6 +104,26 @@ class StarvedNodeTest extends LoadedModelCluster {
   }
 
   @Test
+  void packetLimitOfAHealthyNodeMovesAShardOnlyOnceItHasLasted() {
+    packetLimitUses.put(STARVED_ID, 1.2);
+
+    assertThat(runCluster(BusyMoveFilter.MIN_OVERLOAD_MS / 1_000)).isEmpty();
+    assertThat(runCluster(6)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 5, 7})
+  void besideAStarvedNodeEachMoveAfterARestartGoesToTheRestartedNode(int restartedId) {
+    speeds.put(STARVED_ID, 0.4);
+    runCluster(30);
+    deadIds.add(restartedId);
+    runCluster(60);
+    deadIds.clear();
+
+    assertThat(runCluster(100)).isNotEmpty().hasSize(countShards(restartedId));
+  }
+
+  @Test
   void zoneLossAfterARecoveryLoadsNoNodeWithFiveShardsAndEndsEven() {
     speeds.put(STARVED_ID, 0.4);
     runCluster(60);
