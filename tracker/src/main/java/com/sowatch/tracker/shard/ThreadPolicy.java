@@ -18,8 +18,12 @@ record ThreadPolicy(IntSupplier processorCount, double startUtilization, double 
   static final ThreadPolicy DEFAULT =
       new ThreadPolicy(Runtime.getRuntime()::availableProcessors, 0.55, 0.22);
 
-  /** Two serving threads, a receiver thread and replication. */
-  private static final int MIN_PROCESSOR_COUNT = 4;
+  /** A serving thread, its two helpers and replication. */
+  private static final int MIN_OFFLOADING_PROCESSOR_COUNT = 4;
+
+  /** With fewer, the default ports' threads fill them, and more would starve the compiler. */
+  private static final int MIN_THREAD_PER_SHARD_PROCESSOR_COUNT =
+      DataPlaneSettings.DEFAULT_THREAD_COUNT + 1;
 
   /** On a saturated processor, each thread of replication then has three times a port's share. */
   private static final int NICE_INCREMENT = 5;
@@ -31,7 +35,7 @@ record ThreadPolicy(IntSupplier processorCount, double startUtilization, double 
 
   /** Returns whether the shards of one port get a thread each. */
   boolean allowsThreadPerShard() {
-    return processorCount.getAsInt() >= MIN_PROCESSOR_COUNT;
+    return processorCount.getAsInt() >= MIN_THREAD_PER_SHARD_PROCESSOR_COUNT;
   }
 
   /**
@@ -40,6 +44,6 @@ record ThreadPolicy(IntSupplier processorCount, double startUtilization, double 
   boolean shouldOffload(boolean isOffloading, double utilization, DoubleSupplier utilizationSum) {
     return utilization >= (isOffloading ? stopUtilization : startUtilization)
         && processorCount.getAsInt()
-            >= Math.max(MIN_PROCESSOR_COUNT, 2 * utilizationSum.getAsDouble());
+            >= Math.max(MIN_OFFLOADING_PROCESSOR_COUNT, 2 * utilizationSum.getAsDouble());
   }
 }

@@ -98,7 +98,7 @@ class PortThreadsTest {
 
   @Test
   void shardsShareOneThreadWithoutSpareProcessors() throws IOException {
-    startTracker(new ThreadPolicy(() -> 2, 0, 0));
+    startTracker(new ThreadPolicy(() -> 4, 0, 0));
     startShard(0);
     startShard(1);
 
