@@ -54,7 +54,9 @@ final class ReceiverThread implements SocketLoop.Reader, AutoCloseable {
     if (areSocketsEmpty) {
       pauseMs =
           Math.clamp(
-              pauseMs * TARGET_READ_COUNT / Math.max(1, readCount), MIN_PAUSE_MS, MAX_PAUSE_MS);
+              (long) pauseMs * TARGET_READ_COUNT / Math.max(1, readCount),
+              MIN_PAUSE_MS,
+              MAX_PAUSE_MS);
       readCount = 0;
       loop.setReading(false);
       loop.scheduleTask(() -> loop.setReading(true), pauseMs);
