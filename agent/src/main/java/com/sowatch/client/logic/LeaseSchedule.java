@@ -17,6 +17,9 @@ final class LeaseSchedule {
 
   private static final int POSTPONEMENT_STEP_MS = 120;
 
+  /** A shard takes a source's clock reading that is this late for a change of that clock. */
+  private static final int MIN_OFFER_DELAY_MS = 400;
+
   private LeaseWindow window = LeaseWindow.WHOLE;
   private int transferMs;
   private int leadMs;
@@ -29,6 +32,9 @@ final class LeaseSchedule {
 
   private long incarnation;
 
+  /** Whether the latest list's dating was ignored, as that of an offer that a tracker read late. */
+  private boolean isDatingSkipped;
+
   /** The sum of the corrections since then. */
   private long postponedMs;
 
@@ -37,11 +43,16 @@ final class LeaseSchedule {
     Ticket ticket = assignment.ticket();
     long newOffsetMs =
         ticket.expiryMs() - Timing.LEASE_MS - timing.findIssueMs(firstSentMs, receivedMs);
-    if (isDated && ticket.sourceIncarnation() == incarnation) {
-      timing.recordClockError(Math.abs(newOffsetMs - offsetMs - postponedMs), receivedMs);
+    boolean isSameClock = isDated && ticket.sourceIncarnation() == incarnation;
+    long errorMs = newOffsetMs - offsetMs - postponedMs;
+    isDatingSkipped = isSameClock && !isDatingSkipped && errorMs < -MIN_OFFER_DELAY_MS;
+    if (!isDatingSkipped) {
+      if (isSameClock) {
+        timing.recordClockError(Math.abs(errorMs), receivedMs);
+      }
+      offsetMs = newOffsetMs;
+      postponedMs = 0;
     }
-    offsetMs = newOffsetMs;
-    postponedMs = 0;
     isDated = true;
     incarnation = ticket.sourceIncarnation();
     window = assignment.ticket().window();
