@@ -182,7 +182,11 @@ final class LeaderSearch {
     if (!hasAskedAlternate) {
       return isPaced || lossyAnswerCount > 0 ? 2 : 1;
     }
-    return isServer ? SERVER_LEADER_ATTEMPT_COUNT : timeoutCount <= earlyTimeoutCount ? 2 : 1;
+    // A new leader may be late, and the first alternate is then often the dead one.
+    boolean isNewLeader = isLeaderHinted && silentAlternate == null;
+    return isServer
+        ? SERVER_LEADER_ATTEMPT_COUNT
+        : isNewLeader ? 3 : timeoutCount <= earlyTimeoutCount ? 2 : 1;
   }
 
   /**

@@ -99,7 +99,11 @@ final class SendSchedule {
     if (!isSourceMissing || paceMs > Timing.MAX_SHORT_PACE_MS) {
       earlyMs = Math.max(earlyMs, paceEndMs);
     }
-    return Math.max(notBeforeMs, Math.min(earlyMs, Math.max(scheduledMs, paceEndMs)));
+    // Another exchange would invalidate the reply that a late leader has yet to send.
+    boolean isAwaitingReply = timeoutMs != NEVER && smoothedRoundTripMs > MIN_ROUTINE_TIMEOUT_MS;
+    return Math.max(
+        Math.max(notBeforeMs, isAwaitingReply ? timeoutMs : notBeforeMs),
+        Math.min(earlyMs, Math.max(scheduledMs, paceEndMs)));
   }
 
   private boolean isAfterRound(long timeMs) {
@@ -300,7 +304,7 @@ final class SendSchedule {
 
   /** Returns whether a reply at {@code nowMs} is as quick as usual for the latest datagram. */
   boolean isReplyPrompt(long nowMs) {
-    return nowMs - lastSentMs < getReplyTimeoutMs(false, false);
+    return nowMs - lastSentMs < 2L * smoothedRoundTripMs + MIN_URGENT_TIMEOUT_MS;
   }
 
   /** The estimate rises at once, because a link has only one sample in each interval. */
@@ -371,8 +375,8 @@ final class SendSchedule {
 
   /** A leader has replied to the exchange that was first sent at {@code firstSentMs}. */
   void onAnswered(long firstSentMs, int newPaceMs, boolean wasLost, long nowMs) {
-    // The cap keeps a failover from inflating the estimate, yet lets it grow to fit a long path.
-    int sampleMs = (int) Math.min(nowMs - firstSentMs, 2L * getReplyTimeoutMs(false, false));
+    // Neither lost datagrams nor an election may inflate the estimate.
+    int sampleMs = (int) Math.min(nowMs - lastSentMs, 2L * getReplyTimeoutMs(false, false));
     smoothedRoundTripMs += (sampleMs - smoothedRoundTripMs) / (smoothedRoundTripMs == 0 ? 1 : 4);
     budget.onAnswered(wasLost);
     unansweredSinceMs = NEVER;

@@ -49,7 +49,9 @@ class LateTrackerTest extends TrackerClientFixture {
     sent.clear();
 
     runUntilSentCount(1);
-    runFor(2_100);
+    runFor(1_000);
+    link.requestSource(nowMs);
+    runFor(1_100);
 
     assertThat(sent).hasSize(1);
     assertThat(link.isLossy()).isFalse();

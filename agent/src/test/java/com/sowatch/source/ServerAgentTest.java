@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class ServerAgentTest {
   private static final List<Endpoint> REPLICAS = List.of(Endpoint.fromIpv4(1, 1));
@@ -142,8 +144,10 @@ class ServerAgentTest {
     assertThat(storedHoldings).containsEntry(0, RangeSet.of(0, 2));
   }
 
-  @Test
-  void staysRegisteredWhileTwoThirdsOfDatagramsAreLost() {
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void staysRegisteredWhileTwoThirdsOfDatagramsAreLost(int seed) {
+    lossRandom.setSeed(seed);
     answerExchanges(50);
     lossShare = 2 / 3.0;
 
@@ -177,6 +181,10 @@ class ServerAgentTest {
     answerExchanges(1);
 
     assertThat(answeredMsByShardId).containsOnlyKeys(0, 1);
+  }
+
+  static IntStream streamSeeds() {
+    return IntStream.rangeClosed(1, 50);
   }
 
   /** Each round takes 100 ms. Only the second shard's holdings are recorded. */

@@ -36,7 +36,9 @@ final class PromiseChecker {
     slotCounts.merge(sender.getPeerId(), sender.slotCount, Math::max);
     Link link = new Link(sender.getPeerId(), exchange.shardId());
     SentExchange latest = latestExchanges.get(link);
-    if (latest == null || !latest.exchange().equals(exchange)) {
+    if (latest == null
+        || latest.exchange().incarnation() != exchange.incarnation()
+        || latest.exchange().sequence() != exchange.sequence()) {
       latestExchanges.put(link, new SentExchange(exchange, nowMs));
       List<Long> heldIds = exchange.usage().leases().stream().map(HeldLease::leaseId).toList();
       usableLeases
