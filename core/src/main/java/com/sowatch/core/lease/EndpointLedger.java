@@ -45,11 +45,6 @@ public final class EndpointLedger {
     addSource(source, endpointKey);
   }
 
-  /** Brings its columns into the cache, and mostly the adjacent ones of histories and failures. */
-  public long touchColumns(int source) {
-    return getKey(source);
-  }
-
   /** Call after each offer that changes the source's supply. */
   public void updateSource(int source, int port) {
     long key = computeKey(members.getEndpoint(source, port), members.isServer(source));

@@ -87,9 +87,6 @@ public final class TableLoader {
   }
 
   private void loadSourceDetail(long key, ByteBuffer value) {
-    if (nextIndex % PREFETCH_COUNT == 0) {
-      prefetchDetailMembers(Math.min(idCount, nextIndex + PREFETCH_COUNT));
-    }
     if (FailureRecords.isFailureRecord(value)) {
       tables.failureRecords.loadRecord(takeMember(), value, nowMs);
     } else if (LeaseHistories.isHistoryRecord(value)) {
@@ -130,14 +127,6 @@ public final class TableLoader {
     }
     nextIndex++;
     return member;
-  }
-
-  private void prefetchDetailMembers(int endIndex) {
-    long sum = 0;
-    for (int i = nextIndex; i < endIndex; i++) {
-      sum += tables.endpoints.touchColumns(namedMembers[i]);
-    }
-    checksum = sum;
   }
 
   private void prefetchLeaseMembers(int endIndex) {
