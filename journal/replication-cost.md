@@ -41,14 +41,28 @@ All figures are from real processes, TLS and syncs on 4 vCPUs of a Xeon VM with 
 | **JRaft's heartbeat timer is suspended** while a follower accepts appends | Its two pools in the benchmark: 623 wake-ups a second and 0.068 cores before; 50 and 0.006 after |
 | A leader's election timer wakes every 200 ms, not every 75 | 339 wake-ups a second of the workers before, 236 after |
 | Followers learn the commit index every 250 ms, not every 100 | 508 wake-ups a second of the apply threads before, 395 after |
-| **Wake requests** go out every 500 ms, which the simulator already assumed, and wait in a queue for the shard's next cycle. They, pings, announcements and clock readings skip the messenger's threads | MESSENGER |
+| **Wake requests** go out every 500 ms, which the simulator already assumed, and wait in a queue for the shard's next cycle. They, pings, announcements and clock readings skip the messenger's threads | Three real trackers: the messenger's threads had 127 to 129 wake-ups a second and 0.011 cores before, and under 0.004 after. Its event loop went from 0.015 to 0.012 |
 | **A record is applied at the location that the prefetch found,** and both ends of its cell are read in a loop of a few instructions | Four tables of 320,000 records with the mix above, old and new classes in turn in one JVM: 652 ns a record before and 472 after; 420 and 278 for six batches at a time, as on a follower |
 
 **The early read.** With one read in each interval, a list waits for the interval and then for the handling of the whole batch, and each shard proposes when its own handling ends.
 Now a thread reads most of a batch so early that it is done just before the tick, and then reads and handles the few datagrams that came meanwhile. At a utilization of *u*, the longest wait is about (1 + *u*²) intervals in place of (1 + *u*).
 That pays for 40 ms in place of 36, and for the higher threshold. The factor of 2 also lets threads with and without the extension share their ticks.
 
-RESULT
+### Together, on real trackers
+Three trackers had two shards and 32,000 modelled viewers of `homes`; aceb207e and the same with only these changes took turns, on seeds 1 to 3.
+
+| | Before | After |
+|---|---|---|
+| Cores outside the serving threads | 0.49, 0.53, 0.50 | 0.41, 0.47, 0.44 |
+| Their wake-ups a second | 2,797, 2,998, 2,905 | 2,150, 2,332, 2,346 |
+| Entries a second | 69, 77, 73 | 65, 71, 72 |
+| List p99 | 6,271 (not traced), 46, 47 ms | 47, 46, 44 ms |
+
+This leaves out most of the first change: the shards were near the 2,000 datagrams a second below which no interval is extended, and under 20% busy, where the earlier one applied too.
+With 36,000 viewers and threads that were 21% busy, a shard wrote 27 entries a second. With 48,000 viewers, and with six trackers, the generator lagged on these cores, so those runs are void.
+
+**The aim of 0.7 cores was probably missed.** The profile's shares with these gains give about 0.9 at 500,000 viewers. That is an estimate, not a run.
+At 2M viewers on VMs, leading threads were 30 to 40% busy, so many keep 20 ms. The threshold was not raised for them, since their lists already took 48 ms at the median.
 
 ## What did not gain enough
 | Option | Measurement or estimate | Verdict |
@@ -75,6 +89,9 @@ A real snapshot of `homes`, copied seven times with other ids, has 201,000 sourc
 | Its next loads, with that option | 204 to 331 ms |
 | Capturing a snapshot, which delays a leader's replies | 25 to 64 ms |
 | Restoring one | 110 to 184 ms |
+
+At 2M viewers, real leaders loaded 1.0 to 1.8M records in 286 to 1,154 ms, mostly in 300 to 600. The profile is flat: a quarter numbers the members, and no kind of record takes more.
+Prefetching the rows of histories, failures and endpoints gained nothing: first loads took 267 to 326 ms with it and 258 to 314 without, in four alternating runs (HASHES).
 
 The member table is one large allocation, which may be the first use of its pages. The systemd unit has that option, and the sizing advice names it.
 
