@@ -91,7 +91,7 @@ A real snapshot of `homes`, copied seven times with other ids, has 201,000 sourc
 | Restoring one | 110 to 184 ms |
 
 At 2M viewers, real leaders loaded 1.0 to 1.8M records in 286 to 1,154 ms, mostly in 300 to 600. The profile is flat: a quarter numbers the members, and no kind of record takes more.
-Prefetching the rows of histories, failures and endpoints gained nothing: first loads took 267 to 326 ms with it and 258 to 314 without, in four alternating runs (HASHES).
+Prefetching the rows of histories, failures and endpoints gained nothing: first loads took 267 to 326 ms with it and 258 to 314 without, in four alternating runs ("Try prefetching the rows of a new leader's detail records", 483f5a6b, removed in 3296697f).
 
 The member table is one large allocation, which may be the first use of its pages. The systemd unit has that option, and the sizing advice names it.
 
