@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Dormancy {
   /** Leaves time to repeat a lost renewal before the shard forgets the peer. */
-  private static final int MAX_RENEWAL_MS = Timing.HOLDINGS_RETENTION_MS - 60_000;
+  private static final int MAX_RENEWAL_MS = Timing.HOLDINGS_RETENTION_MS - 35_000;
 
-  private static final int MIN_RENEWAL_MS = MAX_RENEWAL_MS - 60_000;
+  private static final int MIN_RENEWAL_MS = MAX_RENEWAL_MS - 40_000;
   private static final int MIN_RETRY_MS = 20_000;
 
   private final SendSchedule schedule;

@@ -52,10 +52,9 @@ class ShardHintTest {
     ScriptedClient httpsViewer = addViewer(0);
     httpsViewer.turnToHttps();
 
-    for (ScriptedClient viewer : List.of(earlierRelease, httpsViewer)) {
-      assertThat(getIntervalMs(viewer.requestList(Purpose.JOIN, 5)))
-          .isLessThanOrEqualTo(MAX_POLLING_MS);
-    }
+    assertThat(getIntervalMs(earlierRelease.requestList(Purpose.JOIN, 5)))
+        .isLessThanOrEqualTo(MAX_POLLING_MS);
+    assertThat(getIntervalMs(httpsViewer.requestList(Purpose.JOIN, 5))).isBetween(12_750, 13_250);
     fixture.addPeer(0, 2, 0, 50);
     assertThat(takeHintedIds()).isEmpty();
   }

@@ -11,7 +11,6 @@ import com.sowatch.core.lease.Leases;
 import com.sowatch.core.lease.SlotAccounts;
 import com.sowatch.core.member.Holdings;
 import com.sowatch.core.member.Members;
-import com.sowatch.core.member.Sessions;
 import com.sowatch.core.member.Supplies;
 import com.sowatch.core.ranking.Ranker;
 import com.sowatch.core.reachability.Paths;
@@ -74,7 +73,6 @@ public final class HeartbeatScheduler {
   private static final int MAX_STANDBY_DELAY_MS = 4_000;
 
   private final Members members;
-  private final Sessions sessions;
   private final Holdings holdings;
   private final Supplies supplies;
   private final Paths paths;
@@ -93,7 +91,6 @@ public final class HeartbeatScheduler {
   public HeartbeatScheduler(
       MemberTables tables, Ranker ranker, ServerIndex servers, RandomGenerator random) {
     members = tables.members;
-    sessions = tables.sessions;
     holdings = tables.holdings;
     supplies = tables.supplies;
     paths = tables.paths;
@@ -123,7 +120,7 @@ public final class HeartbeatScheduler {
    */
   public Schedule scheduleExchange(
       int member, Exchange exchange, boolean isSettled, int shardCount, int paceMs, long nowMs) {
-    boolean isSource = exchange.offer() != null;
+    boolean isSource = exchange.offer() != null && paths.getReachability(member).canUpload();
     Demand demand = exchange.demand();
     if (demand != null) {
       markFollowedSources(member, demand, nowMs);
@@ -135,20 +132,18 @@ public final class HeartbeatScheduler {
     if (members.isServer(member)) {
       intervalMs = findServerIntervalMs(member, shardCount) + jitterMs;
     } else if (isSettled && acceptsHints && !exchange.isCopier()) {
-      int longMs = findLongIntervalMs(member, isSource, demand, nowMs);
-      if (longMs == SOURCE_INTERVAL_MS
-          && paceMs == 0
-          && isSettledCacheLink(member, exchange, nowMs)) {
-        longMs = CACHE_INTERVAL_MS;
-      } else if (longMs == (isSource ? SOURCE_INTERVAL_MS : Timing.REFRESH_MS) && paceMs == 0) {
-        longMs = (isSource ? sourceSpreader : viewerSpreader).takeIntervalMs(nowMs);
+      int maxMs = isSource ? findSourceIntervalMs(member, exchange, nowMs) : Timing.REFRESH_MS;
+      int longMs = findLongIntervalMs(member, maxMs, demand, nowMs);
+      if (longMs == maxMs && paceMs == 0 && (maxMs == SOURCE_INTERVAL_MS || maxMs == Timing.REFRESH_MS)) {
+        longMs =
+            (maxMs == SOURCE_INTERVAL_MS ? sourceSpreader : viewerSpreader).takeIntervalMs(nowMs);
       }
       intervalMs =
           Math.max(
               intervalMs, longMs + (longMs > SOURCE_INTERVAL_MS && !isSource ? 4 : 1) * jitterMs);
-    } else if (isSettled && !isSource && isReturning(member, exchange)) {
-      // No hint can reach it until it has echoed this leader's stamp.
-      int longMs = findLongIntervalMs(member, false, demand, nowMs);
+    } else if (isSettled && !isSource && reportsNeeds(exchange)) {
+      // No hint can reach it: it uses HTTPS, or has not echoed this leader's stamp.
+      int longMs = findLongIntervalMs(member, Timing.REFRESH_MS, demand, nowMs);
       intervalMs = Math.max(intervalMs, Math.min(longMs, IDLE_INTERVAL_MS) + jitterMs);
     } else if (isSettled && !isSource) {
       intervalMs = Math.max(intervalMs, findIdleMs(member, demand, nowMs));
@@ -172,21 +167,27 @@ public final class HeartbeatScheduler {
   }
 
   /**
-   * Returns whether {@code peer} uploads only cached titles here, and nobody waits for its slots.
+   * Returns the longest interval that the viewers of {@code peer} allow. One without a lease that
+   * reports a load, usually for its cached titles, is listed only after each of its refreshes. See
+   * journal/woken-links.md.
    */
-  private boolean isSettledCacheLink(int peer, Exchange exchange, long nowMs) {
-    return exchange.wakeShardId() != null
-        && standbyDelayMs == 0
-        && slots.isLeased(peer)
-        && !supplies.isAwaited(peer)
-        && !supplies.hasShortfall(peer, nowMs);
+  private int findSourceIntervalMs(int peer, Exchange exchange, long nowMs) {
+    if (supplies.isFollowed(peer, nowMs)) {
+      return 0;
+    }
+    if (exchange.wakeShardId() == null) {
+      return !slots.isLeased(peer) && supplies.getLoadPercent(peer) > 0
+          ? Timing.REFRESH_MS
+          : SOURCE_INTERVAL_MS;
+    }
+    return slots.isLeased(peer) && standbyDelayMs == 0
+        ? CACHE_INTERVAL_MS
+        : SOURCE_INTERVAL_MS;
   }
 
-  /** Returns whether a viewer that would accept hints comes from an earlier leader or an outage. */
-  private boolean isReturning(int viewer, Exchange exchange) {
-    return exchange.hasCapability(Capabilities.HINTS)
-        && exchange.echo().term() != 0
-        && sessions.getSender(viewer).usesDatagrams();
+  /** Returns whether a viewer sends early when it has a need, so that polls only find upgrades. */
+  private static boolean reportsNeeds(Exchange exchange) {
+    return exchange.hasCapability(Capabilities.HINTS) && exchange.echo().term() != 0;
   }
 
   /**
@@ -221,15 +222,11 @@ public final class HeartbeatScheduler {
   }
 
   /** Returns how long a viewer that accepts hints has nothing to gain from an exchange. */
-  private int findLongIntervalMs(
-      int viewer, boolean isSource, @Nullable Demand demand, long nowMs) {
-    long limitMs = isSource ? SOURCE_INTERVAL_MS : Timing.REFRESH_MS;
-    if (isSource && supplies.isFollowed(viewer, nowMs)) {
-      limitMs = 0;
-    }
+  private int findLongIntervalMs(int viewer, int maxMs, @Nullable Demand demand, long nowMs) {
     if (demand == null) {
-      return leases.getFirst(viewer) == NONE ? (int) Math.min(limitMs, IDLE_INTERVAL_MS) : 0;
+      return leases.getFirst(viewer) == NONE ? maxMs : 0;
     }
+    long limitMs = maxMs;
     long refreshMs = Long.MAX_VALUE;
     for (int lease = leases.getFirst(viewer); lease != NONE; lease = leases.getNext(lease)) {
       if (leases.isOfCurrentIncarnation(lease)) {
@@ -252,7 +249,7 @@ public final class HeartbeatScheduler {
       return ranker.isInLockstep() ? 0 : Long.MAX_VALUE;
     }
     if (!availability.isListable(source, nowMs)) {
-      // After an election, the source has not been heard yet.
+      // The source is between two exchanges, or has not been heard since an election.
       return leases.isRetired(lease) ? Long.MAX_VALUE : SOURCE_INTERVAL_MS;
     }
     if (leases.isRetired(lease) || leases.isBridge(lease)) {

@@ -2,6 +2,7 @@ package com.sowatch.core.assignment;
 
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.flat.Rows;
+import com.sowatch.core.hint.HintQueue;
 import com.sowatch.core.index.Locator;
 import com.sowatch.core.index.Swarm;
 import com.sowatch.core.lease.Leases;
@@ -64,6 +65,7 @@ public final class ListService {
   private final Supplies supplies;
   private final Playbacks playbacks;
   private final Leases leases;
+  private final HintQueue hints;
   private final Locator locator;
   private final Ranker ranker;
   private final Assigner assigner;
@@ -91,6 +93,7 @@ public final class ListService {
     supplies = tables.supplies;
     playbacks = tables.playbacks;
     leases = tables.leases;
+    hints = tables.hints;
     this.locator = locator;
     this.ranker = ranker;
     this.assigner = assigner;
@@ -149,12 +152,11 @@ public final class ListService {
       return isHeartbeat ? Answer.NONE : Answer.refuse(RefusalReason.MAP_BEHIND, SHORT_RETRY_MS);
     }
     boolean isWarmingUp = nowMs < warmUpEndMs;
-    if (isWarmingUp
-        && (isHeartbeat || purpose == Purpose.REFRESH)
-        && hasUnheardSource(viewer, nowMs)) {
+    long waitMs = isHeartbeat || purpose == Purpose.REFRESH ? findWaitMs(viewer, demand, nowMs) : 0;
+    if (waitMs > 0) {
       return isHeartbeat
           ? Answer.NONE
-          : Answer.refuse(RefusalReason.DEFERRED, (int) Math.min(2_000, warmUpEndMs - nowMs));
+          : Answer.refuse(RefusalReason.DEFERRED, (int) Math.min(2_000, waitMs));
     }
     IntArrayList selected = assigner.selectLeases(viewer, demand, swarm, purpose, nowMs);
     if (selected.isEmpty()) {
@@ -204,15 +206,24 @@ public final class ListService {
     return assigner.seekUpgrade(viewer, nowMs);
   }
 
-  private boolean hasUnheardSource(int viewer, long nowMs) {
+  /** Returns for how long a list would drop a source whose next exchange is not due yet. */
+  private long findWaitMs(int viewer, Demand demand, long nowMs) {
+    long endMs = nowMs;
     for (int lease = leases.getFirst(viewer); lease != Rows.NONE; lease = leases.getNext(lease)) {
+      int source = leases.getSource(lease);
       if (leases.isOfCurrentIncarnation(lease)
           && !leases.isRetired(lease)
-          && nowMs >= supplies.getListableUntilMs(leases.getSource(lease))
-          && ranker.canStayConnected(leases.getSource(lease))) {
-        return true;
+          && nowMs >= supplies.getListableUntilMs(source)
+          && ranker.canStayConnected(source)) {
+        endMs = Math.max(endMs, warmUpEndMs);
+        if (supplies.isListedIntermittently(source)
+            && hints.getDueMs(source) != Rows.NEVER
+            && (leases.isOnRelay(lease) || ranker.findEndPiece(source) >= demand.getEndPiece())
+            && !cutoff.hasForbiddenLease(viewer)) {
+          endMs = Math.max(endMs, supplies.getHeartbeatDueMs(source));
+        }
       }
     }
-    return false;
+    return endMs - nowMs;
   }
 }

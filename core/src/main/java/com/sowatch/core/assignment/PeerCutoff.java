@@ -7,7 +7,9 @@ import com.sowatch.core.hint.HintQueue;
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.Availability;
 import com.sowatch.core.lease.Leases;
+import com.sowatch.core.lease.SlotAccounts;
 import com.sowatch.core.member.Members;
+import com.sowatch.core.member.Supplies;
 import com.sowatch.core.state.MemberTables;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.RangeExtension;
@@ -21,6 +23,8 @@ public final class PeerCutoff {
   private static final int EXCHANGE_DEADLINE_MS = 13_000;
 
   private final Members members;
+  private final Supplies supplies;
+  private final SlotAccounts slots;
   private final Leases leases;
   private final Availability availability;
   private final HintQueue hints;
@@ -33,6 +37,8 @@ public final class PeerCutoff {
 
   public PeerCutoff(MemberTables tables, SwarmRegistry swarms) {
     members = tables.members;
+    supplies = tables.supplies;
+    slots = tables.slots;
     leases = tables.leases;
     availability = tables.availability;
     hints = tables.hints;
@@ -47,7 +53,8 @@ public final class PeerCutoff {
     policy = newPolicy;
     if (isChanged) {
       members.forEachMember(viewer -> {
-        if (hints.getDueMs(viewer) > nowMs + EXCHANGE_DEADLINE_MS && hasForbiddenLease(viewer)) {
+        if (isUnlistedWhileLeased(viewer)
+            || (hints.getDueMs(viewer) > nowMs + EXCHANGE_DEADLINE_MS && hasForbiddenLease(viewer))) {
           lateViewers.addLong(members.getReference(viewer));
         }
       });
@@ -58,7 +65,7 @@ public final class PeerCutoff {
   public void sendHints(long nowMs) {
     while (!lateViewers.isEmpty() && hints.hasBudget()) {
       int viewer = members.resolveReference(lateViewers.popLong());
-      if (viewer != NONE && hasForbiddenLease(viewer)) {
+      if (viewer != NONE && (isUnlistedWhileLeased(viewer) || hasForbiddenLease(viewer))) {
         hints.addHint(viewer, nowMs);
       }
     }
@@ -80,13 +87,18 @@ public final class PeerCutoff {
     return extensions;
   }
 
-  private boolean hasForbiddenLease(int viewer) {
+  boolean hasForbiddenLease(int viewer) {
     for (int lease = leases.getFirst(viewer); lease != NONE; lease = leases.getNext(lease)) {
       if (isForbidden(viewer, lease)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** {@link #endLeases} can name a peer only while it is listed. */
+  private boolean isUnlistedWhileLeased(int peer) {
+    return slots.isLeased(peer) && supplies.isListedIntermittently(peer);
   }
 
   private boolean isForbidden(int viewer, int lease) {

@@ -105,6 +105,12 @@ public final class Supplies {
     setListableUntilMs(source, Math.min(getListableUntilMs(source), timeMs));
   }
 
+  /** Returns whether the source's listing ends before its next exchange is due. */
+  public boolean isListedIntermittently(int source) {
+    long untilMs = getListableUntilMs(source);
+    return untilMs != Rows.NEVER && untilMs < getHeartbeatDueMs(source);
+  }
+
   public boolean isOverdue(int source, long nowMs) {
     return nowMs >= rows.get(source, OVERDUE_MS);
   }
