@@ -240,7 +240,9 @@ public final class CacheService {
             ? DormantRecords.NO_SHARD
             : exchange.wakeShardId();
     boolean isCacheOnly = wakeShardId != DormantRecords.NO_SHARD || records.isCacheOnly(viewer);
-    wakes.recordExchange(viewer, !exchange.usage().failures().isEmpty());
+    if (!exchange.usage().failures().isEmpty()) {
+      wakes.recordFailure(viewer);
+    }
     if (isCacheOnly) {
       wakes.recordAnswer(viewer, nowMs);
     }
@@ -286,11 +288,6 @@ public final class CacheService {
     if (!isSuspended) {
       wakes.planWake(viewer, demand, nowMs);
     }
-  }
-
-  /** Returns whether the viewer must ask again soon, in case its woken peer does not come. */
-  public boolean isAwaitingPeer(int viewer) {
-    return wakes.isAwaitingPeer(viewer);
   }
 
   public List<WakeRequest> takeWakeRequests() {

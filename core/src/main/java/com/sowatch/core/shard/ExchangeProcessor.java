@@ -119,8 +119,7 @@ final class ExchangeProcessor {
         answer.refusal() == null
             && (exchange.offer() == null || supplies.getListableUntilMs(member) != NEVER)
             && (exchange.demand() == null
-                || !(services.listService.hasProvisionalServer(member, exchange.demand(), nowMs)
-                    || services.caches.isAwaitingPeer(member)));
+                || !services.listService.hasProvisionalServer(member, exchange.demand(), nowMs));
     HeartbeatScheduler.Schedule schedule =
         services.scheduler.scheduleExchange(
             member, exchange, isSettled, routing.directory().getShardCount(), paceMs, nowMs);
