@@ -42,7 +42,7 @@ public final class HeartbeatScheduler {
 
   public static final int JITTER_MS = 250;
 
-  /** Within the time by which a viewer with a full buffer wants its next lease. */
+  /** For a viewer without hints: within the time by which a full buffer needs the next lease. */
   private static final int IDLE_INTERVAL_MS = 13_000;
 
   public static final int MAX_INTERVAL_MS = Timing.REFRESH_MS + 4 * JITTER_MS;
@@ -134,7 +134,9 @@ public final class HeartbeatScheduler {
     } else if (isSettled && acceptsHints && !exchange.isCopier()) {
       int maxMs = isSource ? findSourceIntervalMs(member, exchange, nowMs) : Timing.REFRESH_MS;
       int longMs = findLongIntervalMs(member, maxMs, demand, nowMs);
-      if (longMs == maxMs && paceMs == 0 && (maxMs == SOURCE_INTERVAL_MS || maxMs == Timing.REFRESH_MS)) {
+      if (longMs == maxMs
+          && paceMs == 0
+          && (maxMs == SOURCE_INTERVAL_MS || maxMs == Timing.REFRESH_MS)) {
         longMs =
             (maxMs == SOURCE_INTERVAL_MS ? sourceSpreader : viewerSpreader).takeIntervalMs(nowMs);
       }
@@ -180,9 +182,7 @@ public final class HeartbeatScheduler {
           ? Timing.REFRESH_MS
           : SOURCE_INTERVAL_MS;
     }
-    return slots.isLeased(peer) && standbyDelayMs == 0
-        ? CACHE_INTERVAL_MS
-        : SOURCE_INTERVAL_MS;
+    return slots.isLeased(peer) && standbyDelayMs == 0 ? CACHE_INTERVAL_MS : SOURCE_INTERVAL_MS;
   }
 
   /** Returns whether a viewer sends early when it has a need, so that polls only find upgrades. */

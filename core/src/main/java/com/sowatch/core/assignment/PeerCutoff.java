@@ -30,7 +30,7 @@ public final class PeerCutoff {
   private final HintQueue hints;
   private final SwarmRegistry swarms;
 
-  /** References to the viewers whose next exchange would be too late. */
+  /** References to the members whose next exchange would be too late. */
   private final LongArrayList lateViewers = new LongArrayList();
 
   private ShardPolicy policy = ShardPolicy.DEFAULT;
@@ -54,7 +54,8 @@ public final class PeerCutoff {
     if (isChanged) {
       members.forEachMember(viewer -> {
         if (isUnlistedWhileLeased(viewer)
-            || (hints.getDueMs(viewer) > nowMs + EXCHANGE_DEADLINE_MS && hasForbiddenLease(viewer))) {
+            || (hints.getDueMs(viewer) > nowMs + EXCHANGE_DEADLINE_MS
+                && hasForbiddenLease(viewer))) {
           lateViewers.addLong(members.getReference(viewer));
         }
       });
