@@ -47,6 +47,8 @@ class ShardIntervalTest {
     assertThat(viewer.requestList(Purpose.REFRESH, 8).refusal().reason())
         .isEqualTo(RefusalReason.DEFERRED);
 
+    // A scripted client does not advance its echo.
+    peer.sendHeartbeat();
     peer.sendHeartbeat();
     assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.REFRESH, 8)))
         .containsExactly(peer.peerId);
@@ -92,12 +94,7 @@ class ShardIntervalTest {
 
   @Test
   void failureOfAWokenPeerWakesTheNextAtOnce() {
-    for (int i = 0; i < 2; i++) {
-      ScriptedClient dormant = fixture.addViewer(0);
-      dormant.slotCount = 0;
-      dormant.wakeShardId = 0;
-      dormant.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(0, 50)));
-    }
+    addDormantPeers(2);
     ScriptedClient viewer = fixture.addViewer(0);
     viewer.requestList(Purpose.JOIN, 5);
     WakeRequest first = fixture.shard.takeWakeRequests().getFirst();
@@ -105,6 +102,30 @@ class ShardIntervalTest {
     viewer.reportFailure(first.peerId(), FailureKind.NO_PATH, 5);
 
     assertThat(fixture.shard.takeWakeRequests()).hasSize(1).doesNotContain(first);
+  }
+
+  @Test
+  void viewerPollsAfterAWakeUnlessTheTrackerIsOverloaded() {
+    addDormantPeers(3);
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.acceptHints();
+
+    int intervalMs = getIntervalMs(viewer.requestList(Purpose.JOIN, 5));
+    assertThat(intervalMs).isLessThan(Timing.MIN_SPARSE_INTERVAL_MS);
+    fixture.advanceTime(intervalMs);
+    fixture.shard.setQueueMs(1);
+
+    assertThat(getIntervalMs(viewer.requestList(Purpose.HEARTBEAT, 6))).isGreaterThan(10_000);
+    assertThat(fixture.shard.takeWakeRequests()).hasSize(2);
+  }
+
+  private void addDormantPeers(int count) {
+    for (int i = 0; i < count; i++) {
+      ScriptedClient dormant = fixture.addViewer(0);
+      dormant.slotCount = 0;
+      dormant.wakeShardId = 0;
+      dormant.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(0, 50)));
+    }
   }
 
   private ScriptedClient addLoadedPeer() {

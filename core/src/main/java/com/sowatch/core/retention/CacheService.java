@@ -240,9 +240,7 @@ public final class CacheService {
             ? DormantRecords.NO_SHARD
             : exchange.wakeShardId();
     boolean isCacheOnly = wakeShardId != DormantRecords.NO_SHARD || records.isCacheOnly(viewer);
-    if (!exchange.usage().failures().isEmpty()) {
-      wakes.recordFailure(viewer);
-    }
+    wakes.recordExchange(viewer, !exchange.usage().failures().isEmpty());
     if (isCacheOnly) {
       wakes.recordAnswer(viewer, nowMs);
     }
@@ -288,6 +286,11 @@ public final class CacheService {
     if (!isSuspended) {
       wakes.planWake(viewer, demand, nowMs);
     }
+  }
+
+  /** Returns whether the viewer must ask again soon, in case its woken peer does not come. */
+  public boolean isAwaitingPeer(int viewer) {
+    return wakes.isAwaitingPeer(viewer);
   }
 
   public List<WakeRequest> takeWakeRequests() {

@@ -3,6 +3,7 @@ package com.sowatch.core.retention;
 import static com.sowatch.core.flat.Rows.NEVER;
 import static com.sowatch.core.flat.Rows.NONE;
 
+import com.sowatch.core.flat.FlagColumn;
 import com.sowatch.core.flat.IntColumn;
 import com.sowatch.core.flat.RowLayout;
 import com.sowatch.core.flat.Rows;
@@ -27,8 +28,10 @@ import java.util.Queue;
 
 /** Wakes a dormant peer for a viewer that has no near source, or is about to have none. */
 final class WakePlanner {
-  /** A peer that has not come by then has left, or has no slot to spare. */
   private static final int SEARCH_INTERVAL_MS = 7_000;
+
+  /** A peer that has not come by then has left, or has no slot to spare. */
+  private static final int WAKE_TIMEOUT_MS = 2_500;
 
   /** How long a woken peer waits for a lease. */
   private static final int NEEDED_MS = 30_000;
@@ -60,6 +63,7 @@ final class WakePlanner {
 
   private static final RowLayout.Segment SEGMENT = MemberLayout.WAKE_PLANNER;
   private static final TimeColumn SEARCH_DUE_MS = SEGMENT.addTime();
+  private static final FlagColumn IS_AWAITING_PEER = SEGMENT.addFlag();
 
   // A woken peer keeps a slot for the shard until then, or until it has a lease.
   private static final TimeColumn NEEDED_UNTIL_MS = SEGMENT.addTime();
@@ -139,20 +143,31 @@ final class WakePlanner {
     int peer =
         dormant.findPeer(
             viewer, demand.titleId(), piece, piece + MIN_PIECE_COUNT, score - WAKE_MARGIN);
-    if ((peer == NONE || ranker.isCostly(peer)) && ranker.allowsRelay()) {
-      float limit = peer == NONE ? score - WAKE_MARGIN : Ranker.COSTLY_SCORE;
-      if (tryWakeRelayedPath(viewer, demand.titleId(), piece + MIN_PIECE_COUNT, limit, nowMs)) {
-        return;
-      }
-    }
-    if (peer != NONE) {
+    float limit = peer == NONE ? score - WAKE_MARGIN : Ranker.COSTLY_SCORE;
+    boolean isRelayed =
+        (peer == NONE || ranker.isCostly(peer))
+            && ranker.allowsRelay()
+            && tryWakeRelayedPath(viewer, demand.titleId(), piece + MIN_PIECE_COUNT, limit, nowMs);
+    if (!isRelayed && peer != NONE) {
       wakePeer(peer, locator.findIspId(peer) == locator.findIspId(viewer), nowMs);
+    }
+    if ((isRelayed || peer != NONE) && piece <= demand.firstPiece() + WAKE_PIECE_COUNT) {
+      rows.set(viewer, SEARCH_DUE_MS, nowMs + WAKE_TIMEOUT_MS);
+      rows.set(viewer, IS_AWAITING_PEER, true);
     }
   }
 
-  /** A woken peer often fails to connect, and its viewer's next exchange may be 20 s away. */
-  void recordFailure(int viewer) {
-    rows.set(viewer, SEARCH_DUE_MS, NEVER);
+  /** Returns whether the current exchange has woken a peer that the viewer needs at once. */
+  boolean isAwaitingPeer(int viewer) {
+    return rows.get(viewer, IS_AWAITING_PEER);
+  }
+
+  /** Call before {@link #planWake}. A source that has failed is replaced without delay. */
+  void recordExchange(int viewer, boolean hasFailure) {
+    rows.set(viewer, IS_AWAITING_PEER, false);
+    if (hasFailure) {
+      rows.set(viewer, SEARCH_DUE_MS, NEVER);
+    }
   }
 
   /** Returns whether a peer that offers only cached titles has a lease, or is about to get one. */

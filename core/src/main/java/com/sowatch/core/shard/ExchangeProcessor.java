@@ -119,7 +119,8 @@ final class ExchangeProcessor {
         answer.refusal() == null
             && (exchange.offer() == null || supplies.getListableUntilMs(member) != NEVER)
             && (exchange.demand() == null
-                || !services.listService.hasProvisionalServer(member, exchange.demand(), nowMs));
+                || !(services.listService.hasProvisionalServer(member, exchange.demand(), nowMs)
+                    || (services.caches.isAwaitingPeer(member) && tables.hints.hasBudget())));
     HeartbeatScheduler.Schedule schedule =
         services.scheduler.scheduleExchange(
             member, exchange, isSettled, routing.directory().getShardCount(), paceMs, nowMs);
