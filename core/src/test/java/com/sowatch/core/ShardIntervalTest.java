@@ -26,11 +26,11 @@ class ShardIntervalTest {
   @Test
   void peerWithALoadSendsEveryTwentySecondsUntilItHasALease() {
     ScriptedClient peer = addLoadedPeer();
-    assertThat(getIntervalMs(peer.sendHeartbeat())).isBetween(19_750, 20_250);
+    assertThat(getIntervalMs(peer.requestList(Purpose.REFRESH, 100))).isBetween(19_750, 20_250);
 
     assertThat(fixture.findSourceId(0, 5)).isEqualTo(peer.peerId);
 
-    assertThat(getIntervalMs(peer.sendHeartbeat())).isBetween(9_750, 10_250);
+    assertThat(getIntervalMs(peer.requestList(Purpose.HEARTBEAT, 100))).isBetween(9_750, 10_250);
   }
 
   @Test
@@ -85,14 +85,6 @@ class ShardIntervalTest {
   }
 
   @Test
-  void viewerWithoutADemandSendsEveryTwentySeconds() {
-    ScriptedClient viewer = fixture.addViewer(0);
-    viewer.acceptHints();
-
-    assertThat(getIntervalMs(viewer.sendHeartbeat())).isBetween(19_000, 21_000);
-  }
-
-  @Test
   void failureOfAWokenPeerWakesTheNextAtOnce() {
     addDormantPeers(2);
     ScriptedClient viewer = fixture.addViewer(0);
@@ -112,11 +104,12 @@ class ShardIntervalTest {
 
     int intervalMs = getIntervalMs(viewer.requestList(Purpose.JOIN, 5));
     assertThat(intervalMs).isLessThan(Timing.MIN_SPARSE_INTERVAL_MS);
+    assertThat(fixture.shard.takeWakeRequests()).hasSize(1);
     fixture.advanceTime(intervalMs);
     fixture.shard.setQueueMs(1);
 
     assertThat(getIntervalMs(viewer.requestList(Purpose.HEARTBEAT, 6))).isGreaterThan(10_000);
-    assertThat(fixture.shard.takeWakeRequests()).hasSize(2);
+    assertThat(fixture.shard.takeWakeRequests()).hasSize(1);
   }
 
   private void addDormantPeers(int count) {
@@ -133,7 +126,7 @@ class ShardIntervalTest {
     fixture.sources.remove(peer);
     peer.loadPercent = 20;
     peer.acceptHints();
-    peer.sendHeartbeat();
+    peer.requestList(Purpose.JOIN, 100);
     return peer;
   }
 

@@ -42,7 +42,7 @@ public final class HeartbeatScheduler {
 
   public static final int JITTER_MS = 250;
 
-  /** For a viewer without hints: within the time by which a full buffer needs the next lease. */
+  /** Within the time by which a viewer with a full buffer wants its next lease. */
   private static final int IDLE_INTERVAL_MS = 13_000;
 
   public static final int MAX_INTERVAL_MS = Timing.REFRESH_MS + 4 * JITTER_MS;
@@ -224,7 +224,7 @@ public final class HeartbeatScheduler {
   /** Returns how long a viewer that accepts hints has nothing to gain from an exchange. */
   private int findLongIntervalMs(int viewer, int maxMs, @Nullable Demand demand, long nowMs) {
     if (demand == null) {
-      return leases.getFirst(viewer) == NONE ? maxMs : 0;
+      return leases.getFirst(viewer) == NONE ? Math.min(maxMs, IDLE_INTERVAL_MS) : 0;
     }
     long limitMs = maxMs;
     long refreshMs = Long.MAX_VALUE;
