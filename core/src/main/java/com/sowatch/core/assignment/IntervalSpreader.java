@@ -25,9 +25,6 @@ final class IntervalSpreader {
   private double exchangeCount;
   private double elapsedMs;
 
-  /** The weight of an exchange. Otherwise short intervals would raise the rate, and so persist. */
-  private double lastIntervalShare = 1;
-
   private long updatedMs = NEVER;
   private double dueMs;
 
@@ -39,7 +36,7 @@ final class IntervalSpreader {
   int takeIntervalMs(long nowMs) {
     long stepMs = updatedMs == NEVER ? 0 : Math.min(nowMs - updatedMs, RATE_WINDOW_MS);
     double retainedShare = 1 - (double) stepMs / RATE_WINDOW_MS;
-    exchangeCount = exchangeCount * retainedShare + lastIntervalShare;
+    exchangeCount = exchangeCount * retainedShare + 1;
     elapsedMs = elapsedMs * retainedShare + stepMs;
     updatedMs = nowMs;
     boolean isRateKnown =
@@ -50,7 +47,6 @@ final class IntervalSpreader {
             dueMs + spacingMs,
             nowMs + MIN_INTERVAL_SHARE * intervalMs,
             (double) nowMs + intervalMs);
-    lastIntervalShare = (dueMs - nowMs) / intervalMs;
     return (int) (dueMs - nowMs);
   }
 }

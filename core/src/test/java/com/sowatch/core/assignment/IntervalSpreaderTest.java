@@ -28,14 +28,6 @@ class IntervalSpreaderTest {
     assertThat(Arrays.stream(countsBySecond, 0, 100).sum()).isLessThan(MEMBER_COUNT * 101 / 10);
   }
 
-  @Test
-  void intervalsRecoverAfterTheJoinsOfACrowd() {
-    int[] countsBySecond = countExchanges(INTERVAL_MS / 2);
-
-    assertThat(Arrays.stream(countsBySecond, 20, 100).sum())
-        .isLessThan(8 * MEMBER_COUNT * 105 / 100);
-  }
-
   /** Counts the exchanges of members whose first ones are spread over {@code startMs}. */
   private static int[] countExchanges(int startMs) {
     var spreader = new IntervalSpreader(INTERVAL_MS);
