@@ -97,8 +97,8 @@ class ShardIntervalTest {
   }
 
   @Test
-  void viewerPollsAfterAWakeUnlessTheTrackerIsOverloaded() {
-    addDormantPeers(3);
+  void viewerPollsAfterAWakeAndWakesTheNextPeerIfNoneHasCome() {
+    addDormantPeers(2);
     ScriptedClient viewer = fixture.addViewer(0);
     viewer.acceptHints();
 
@@ -106,9 +106,8 @@ class ShardIntervalTest {
     assertThat(intervalMs).isLessThan(Timing.MIN_SPARSE_INTERVAL_MS);
     assertThat(fixture.shard.takeWakeRequests()).hasSize(1);
     fixture.advanceTime(intervalMs);
-    fixture.shard.setQueueMs(1);
+    viewer.requestList(Purpose.HEARTBEAT, 6);
 
-    assertThat(getIntervalMs(viewer.requestList(Purpose.HEARTBEAT, 6))).isGreaterThan(10_000);
     assertThat(fixture.shard.takeWakeRequests()).hasSize(1);
   }
 

@@ -120,7 +120,7 @@ final class ExchangeProcessor {
             && (exchange.offer() == null || supplies.getListableUntilMs(member) != NEVER)
             && (exchange.demand() == null
                 || !(services.listService.hasProvisionalServer(member, exchange.demand(), nowMs)
-                    || (services.caches.isAwaitingPeer(member) && tables.hints.hasBudget())));
+                    || services.caches.isAwaitingPeer(member)));
     HeartbeatScheduler.Schedule schedule =
         services.scheduler.scheduleExchange(
             member, exchange, isSettled, routing.directory().getShardCount(), paceMs, nowMs);
