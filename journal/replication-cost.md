@@ -5,8 +5,8 @@
 
 | Share | Threads, in one profile of all six trackers | Follows |
 |---|---|---|
-| 37% | Replication's event loops | Entries; a seventh of it control requests |
-| 18% | Log | Entries, and a third of it bytes |
+| 37% | Replication's event loops | Entries, and control requests |
+| 18% | Log | Entries and bytes |
 | 13% | Applying | Records |
 | 7% | Compiler | The process's age |
 | 10% | Control requests: their handlers, the messenger and its event loop | Pairs of trackers |
@@ -47,6 +47,8 @@ All figures are from real processes, TLS and syncs on 4 vCPUs of a Xeon VM with 
 **The early read.** With one read in each interval, a list waits for the interval and then for the handling of the whole batch, and each shard proposes when its own handling ends.
 Now a thread reads most of a batch so early that it is done just before the tick, and then reads and handles the few datagrams that came meanwhile. At a utilization of *u*, the longest wait is about (1 + *u*²) intervals in place of (1 + *u*).
 That pays for 40 ms in place of 36, and for the higher threshold. The factor of 2 also lets threads with and without the extension share their ticks.
+
+Failure detection is unchanged in `replication/benchmark failover 12 6`, one run each. Once the JVMs were warm, a killed node's groups had leaders after 0.23 to 0.53 s before and 0.22 to 0.64 s after, and a paused node's after 1.1 s in both. The first kill, in cold JVMs, took up to 1.9 and 2.2 s.
 
 ### Together, on real trackers
 Three trackers had two shards and 32,000 modelled viewers of `homes`; aceb207e and the same with only these changes took turns, on seeds 1 to 3.
