@@ -15,7 +15,7 @@ Clients then send each exchange two or three times, so the overload lasts until 
 | Six seconds of steal left a packet limit at the current rate. The tracker then counted as fully used, lost both shards after the steal had ended, and got none back | Run 12, 30 s | A limit that the send throttle caused is forgotten if the loss ends without a pace. Otherwise it is probed every 5 s, not every 50 s |
 
 The first two, in `BusyMoveFilter`, apply only to optional moves of shards with 5,000 exchanges a second or more. Drains and moves off a failing leader do not wait.
-The cost is that a restarted tracker gets one shard in 20 s, and that a slow machine keeps its shards for up to 20 s longer. That includes a thread that is saturated but paces nobody, whose shard moved after 5 s before.
+The cost is that a restarted tracker gets one shard in 20 s, and that a slow machine keeps its shards for up to 20 s longer. That includes a thread that is saturated but paces nobody, whose shard moved after 5 s before. [Later](starved-trackers.md), the wait was limited to threads that refuse no join, and to packet limits.
 
 ## Results
 The machines' steal differs more between runs than any of these changes could, so **no gain of one change can be stated**. Runs 10 and 12 until the clients' cut, at 220 s:

@@ -68,7 +68,7 @@ Over those 4 minutes the delivery cost rose from 29.1 to 29.9%, and the datagram
 Titles are assigned to shards by rendezvous hashing, which also orders each title's fallback shards. A title that is, or within a
 minute will be, more than a quarter of a mean shard (and at least 5,000 viewers) is split along ISP and metro lines, and is merged
 2 minutes after it has cooled. With a partition on every shard, it is divided anew if they stay uneven.
-A shard that stays 10% above the mean for 30 s, with at least 100,000 viewers, passes a whole title to the smallest.
+A shard whose [demand](demand-balancing.md) stays 10% above the mean for 20 s, and that is large or nearly full, passes titles or partitions to the smallest.
 Every server registers with every shard, so any shard can host any swarm, and no
 [guarantee](../docs/guarantees.md) depends on routing.
 

@@ -1,0 +1,53 @@
+# Trackers on starved machines
+
+## Problem
+With 2M viewers, machines with 45 to 60% steal kept their shards for two minutes while they refused joins, and then led nothing for ten. Each of the run's 35 planned moves redirected a whole shard.
+
+| Symptom | Cause |
+|---|---|
+| Two minutes | A shard with over 8% joins never moved, and no tracker took a shard within a minute of such joins. During the initial joins, that is every shard and every tracker |
+| No target | The prediction scaled a target's busiest thread by its whole rate, as if its threads shared one processor. A tracker with two threads at 48% was no target for one at 90% |
+| Ten minutes | Nothing measured a tracker that led nothing, so the cost of its last overload could only expire |
+| Wrong successors | Threads without a shard report the use of the packet limit, which was added to the cost of an exchange |
+
+## Design
+One prediction now serves moves for load, moves for equal counts and successors: **the shard's demand times the target's cost of an exchange**, as a share of a thread. Before, moves for counts used the source's cost.
+
+| Part | Rule |
+|---|---|
+| The cost | The target's current one, or the median if it is nearly idle; at least that of its last overload |
+| Joins | Raise the demand by their excess over the median shard's, so a crowd on one shard still stays |
+| The last overload | After 30 s, its cost is scaled by the machine's speed then over its speed now, or dropped if the remaining shards are cheap again. Each failed retry waits four times as long. If neither explains it, it lasts 10 minutes as before |
+| Speed | The share of runnable time that steal and the run queue leave, from `/proc`. A follower's replication is enough to measure it |
+| A machine below 70% of the median speed, by steal over 20 s | Gets no optional shard, and is no successor if another can be |
+
+I did not replace the planners with one optimizer. Equal counts stand for the packet rate, whose limit is unknown until it has been exceeded, and no measure of threads shows that.
+
+## The first version lost at 2M
+a3c85e69 had no rule for steal, retried after 10 s, and moved any thread at 90% at once. `homes-zone-12` with it, and with other changes, refused 0.003% of list requests, but had 25 planned moves in 450 s.
+
+| Observation | Change |
+|---|---|
+| A tracker with 40% steal throughout got a shard three times for equal counts. It stalled and lost elections at 65 to 75% busy, so it was never overloaded. Idle, it ran for 18 to 30% of its runnable time, and most others for 55 to 90% | The rule for steal (21e3e54d) |
+| A shard went to a tracker with 35 to 58% steal twice within 30 s | The wait of 30 s (21e3e54d) |
+| A swap was followed by five moves in 31 s, off trackers that paced viewers with little steal and threads under 50% busy. Probably each move's redirects looked like a packet limit | Busy shards are never swapped. The packet limit of a healthy tracker with at most 1.5 times the mean count must last 20 s (0bf8798f) |
+| Shards went back and forth between healthy trackers, probably in chains whose last tracker kept losing its shard | A chain of busy shards must start at a tracker above the even count (0bf8798f) |
+
+Without swaps, a zone's loss can leave a survivor four shards instead of three. Survivors with four carried 63,000 exchanges a second in that run, at under 60% of a thread.
+The log now gives each move's reason; the reasons above were inferred from the metrics.
+
+## Results
+`StarvedNodeTest` runs the real planners on a model of 12 trackers and 24 shards at 42% of a thread, one of them at 40% of its speed.
+
+| | Before, from the rules | After, as the test bounds it |
+|---|---|---|
+| Both shards have left | 10 s; never during joins | 12 s, also during joins |
+| It is a successor again, after its recovery | 10 minutes after the overload | 20 s |
+| It leads two shards again | Later still | 60 s |
+
+REAL_RESULTS
+
+## What remains
+- A machine under a CPU quota is fast while it leads nothing, so it is retried after 30 s, 2 minutes and 8 minutes. Each retry overloads one shard for about 5 s.
+- A starved tracker keeps a shard that it can carry, and may lose it by an election instead.
+- A shard can move only to its two followers.
