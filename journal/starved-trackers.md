@@ -45,8 +45,6 @@ The log now gives each move's reason; the reasons above were inferred from the m
 | It is a successor again, after its recovery | 10 minutes after the overload | 20 s |
 | It leads two shards again | Later still | 60 s |
 
-REAL_RESULTS
-
 ## What remains
 - A machine under a CPU quota is fast while it leads nothing, so it is retried after 30 s, 2 minutes and 8 minutes. Each retry overloads one shard for about 5 s.
 - A starved tracker keeps a shard that it can carry, and may lose it by an election instead.

@@ -62,9 +62,13 @@ final class LoadPlanner {
       ClusterView view, Placement group, int targetId, double maxUtilization) {
     int leaderId = view.findLeaderId(group);
     int shardId = view.layout().groups().indexOf(group);
-    double utilization = view.getLoad(leaderId).getThread(shardId).utilization();
+    ThreadLoad thread = view.getLoad(leaderId).getThread(shardId);
+    double utilization = thread.utilization();
+    // A shard that has just left an overloaded node has no rate yet, and would seem to fit there.
+    boolean isDemandKnown = thread.exchangesPerSecondByShardId().containsKey(shardId);
     return targetId == leaderId
         || (!isStarved(view, targetId)
+            && (isDemandKnown || view.getLoad(targetId).overloadCost() == 0)
             && predictThreadUtilization(view, group, targetId, 1)
                 <= Math.max(maxUtilization, utilization + MIN_GAIN / 2));
   }

@@ -12,8 +12,14 @@ import java.util.function.LongFunction;
 final class OverloadMemory {
   static final Duration MIN_RETENTION = Duration.ofMinutes(10);
 
-  /** A recovery counts no sooner, since steal comes and goes, and each move redirects a shard. */
+  /**
+   * An unproven recovery counts no sooner, since steal comes and goes, and each move redirects a
+   * shard.
+   */
   static final int MIN_HOLD_MS = 30_000;
+
+  /** After an overload of all nodes, the others' windows still show it for up to this long. */
+  private static final int MIN_RECOVERY_MS = 10_000;
 
   /** Under a CPU quota, a node is fast exactly while it leads nothing. */
   private static final int HOLD_FACTOR = 4;
@@ -57,7 +63,7 @@ final class OverloadMemory {
       recordOverload(load, ageMs, nowMs);
       return overloadCost;
     }
-    if (ageMs >= retentionMs || (ageMs >= holdMs && isFormerLoadSafe(load))) {
+    if (ageMs >= retentionMs || isFormerLoadSafe(load, ageMs)) {
       overloadCost = 0;
     }
     return ageMs >= holdMs && speed > saturatedSpeed && saturatedSpeed > 0
@@ -66,12 +72,14 @@ final class OverloadMemory {
   }
 
   /** Returns whether the shards that the node still leads show that it could carry the others. */
-  private boolean isFormerLoadSafe(NodeLoad load) {
+  private boolean isFormerLoadSafe(NodeLoad load, long ageMs) {
     double rate = load.sumRates();
     if (rate >= overloadRate) {
-      return load.findBusiestThread().utilization() <= LoadPlanner.SAFE_UTILIZATION;
+      return ageMs >= MIN_RECOVERY_MS
+          && load.findBusiestThread().utilization() <= LoadPlanner.SAFE_UTILIZATION;
     }
-    return rate > 0
+    return ageMs >= holdMs
+        && rate > 0
         && load.computeCurrentCost() <= LoadPlanner.SAFE_UTILIZATION * overloadCost
         && load.getSharedUtilization() * overloadRate / rate <= LoadPlanner.SAFE_UTILIZATION;
   }

@@ -124,6 +124,28 @@ class StarvedNodeTest extends LoadedModelCluster {
   }
 
   @Test
+  void shardWithoutARateDoesNotReturnToTheNodeThatItHasOverloaded() {
+    slowdowns.put(STARVED_ID, 2.5);
+    Placement moved = runCluster(12).getFirst();
+    runCluster(1);
+
+    loads.put(createView().findLeaderId(moved), NodeLoad.IDLE);
+
+    assertThat(createView().findTargetIds(moved)).doesNotContain(STARVED_ID);
+  }
+
+  @Test
+  void starvedNodeLosesItsShardsSoonAfterAnOverloadOfAllNodes() {
+    shardUtilization = 1;
+    runCluster(15);
+    shardUtilization = 0.42;
+    shardRate = 1.1 * RATE;
+    speeds.put(STARVED_ID, 0.4);
+
+    assertThat(runCluster(25)).isNotEmpty();
+  }
+
+  @Test
   void zoneLossAfterARecoveryLoadsNoNodeWithFiveShardsAndEndsEven() {
     speeds.put(STARVED_ID, 0.4);
     runCluster(60);
