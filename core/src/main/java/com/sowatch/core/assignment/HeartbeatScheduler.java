@@ -86,7 +86,6 @@ public final class HeartbeatScheduler {
   private final RandomGenerator random;
   private final IntervalSpreader sourceSpreader = new IntervalSpreader(SOURCE_INTERVAL_MS);
   private final IntervalSpreader viewerSpreader = new IntervalSpreader(Timing.REFRESH_MS);
-  private final RenewalTimes renewals;
   private int standbyDelayMs;
 
   public HeartbeatScheduler(
@@ -100,7 +99,6 @@ public final class HeartbeatScheduler {
     claims = tables.claims;
     availability = tables.availability;
     hints = tables.hints;
-    renewals = new RenewalTimes(tables.rows);
     this.servers = servers;
     this.ranker = ranker;
     this.random = random;
@@ -126,11 +124,6 @@ public final class HeartbeatScheduler {
     Demand demand = exchange.demand();
     if (demand != null) {
       markFollowedSources(member, demand, nowMs);
-      for (int lease = leases.getFirst(member); lease != NONE; lease = leases.getNext(lease)) {
-        if (leases.getExpiryMs(lease) == nowMs + LeaseLedger.CHARGED_MS) {
-          renewals.recordListing(leases.getSource(lease), nowMs);
-        }
-      }
     }
     int jitterMs = random.nextInt(-JITTER_MS, JITTER_MS + 1);
     int intervalMs = POLLING_INTERVAL_MS + jitterMs + (demand == null ? standbyDelayMs : 0);
@@ -184,15 +177,7 @@ public final class HeartbeatScheduler {
     if (supplies.isFollowed(peer, nowMs)) {
       return 0;
     }
-    boolean isCacheLink = exchange.wakeShardId() != null;
-    int renewalMs =
-        renewals.findIntervalMs(peer, supplies.getListableUntilMs(peer), isCacheLink, nowMs);
-    if (slots.isLeased(peer)
-        && renewalMs > 0
-        && (isCacheLink || supplies.getLoadPercent(peer) > 0)) {
-      return renewalMs;
-    }
-    if (!isCacheLink) {
+    if (exchange.wakeShardId() == null) {
       return !slots.isLeased(peer) && supplies.getLoadPercent(peer) > 0
           ? Timing.REFRESH_MS
           : SOURCE_INTERVAL_MS;

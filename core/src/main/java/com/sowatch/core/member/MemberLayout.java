@@ -21,7 +21,6 @@ public final class MemberLayout {
   public static final RowLayout.Segment CLAIMS = ROW.addSegment(2);
   public static final RowLayout.Segment SERVER_INDEX = ROW.addSegment(1);
   public static final RowLayout.Segment SUPPLIES = ROW.addSegment(10);
-  public static final RowLayout.Segment RENEWAL_TIMES = ROW.addSegment(2);
   public static final RowLayout.Segment SLOT_ACCOUNTS = ROW.addSegment(13);
   public static final RowLayout.Segment HOLDINGS = ROW.addSegment(6);
   public static final RowLayout.Segment RELAYS = ROW.addSegment(1);
