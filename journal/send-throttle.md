@@ -51,3 +51,19 @@ In overload, 29% of all exchanges were retries at a successor, and their redirec
 ## Followers that discarded their redirects
 A thread that leads nothing discards viewers' datagrams while a leader's thread gets under 85% of the time that it is busy. That was meant for [one core](overload.md). On 8 vCPUs, a hypervisor's steal had the same signature while five were idle.
 After each move of a shard, its old tracker then dropped 10,000 to 37,000 datagrams a second that should have told clients of the new leader. The rule now applies only with fewer processors than serving threads.
+
+## Stalls under steal
+In a later run of `homes` with 2M viewers, both peaks of unanswered needs, 1.0 and 1.6%, were one tracker with 26 to 54% steal. It discarded 23,000 to 49,000 requests a second while its threads were under 70% busy, and it answered 43% of what it received: the throttle's floor.
+The device's counters were not recorded, so the cause is inferred. A stall overflows the device's queue at any rate, each such period lowered the rate by up to 15%, and the growth restarted from 0. Trackers with almost no steal also discarded about 1,000 a second, since one tick's batches wait longer than 10 ms.
+
+The rate now stays at the highest that the device has carried in the last 1.5 s, and discards begin at a wait of 60 ms. The estimator no longer takes a stall for an outage while the throttle discards; in the second peak nobody had been paced.
+The three changes were measured together, in `sim`, with 5,000 viewers of `homes`:
+
+| Needs unanswered | Before | After | Without a throttle |
+|---|---|---|---|
+| Stalls of 40 to 160 ms for a quarter of the time, two seeds | 5.7%, 6.1% | 3.5%, 5.2% | 39%, 37% |
+| 80% of the demand for 40 s | 2.7% | 1.2% | 43% |
+| Three dips of 1 to 6 s | 0.9% | **1.5%** | 44% |
+| `send-limit.yaml` at 1.2: replies paced | 15% | 0 | Collapse |
+
+The last column is [reply-policer](bugs/reply-policer.md).
