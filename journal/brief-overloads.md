@@ -18,7 +18,7 @@ No pace can be taken back, so one slow second unlisted peers for half a minute. 
 
 With 2M viewers, the first two changes and those to clients and placement took refusals from 6.9% to 0.003%.
 
-**Costs.** At twice the capacity, the worst 10 s have 3.8% of the needs unanswered, not 2.8%. A crowd that arrives within a minute of a fall of the capacity overshoots by what the reserve holds, which makes [K15](bugs/K15.md) more frequent.
+**Costs.** At twice the capacity, the worst 10 s have 3.8% of the needs unanswered, not 2.8%. A crowd that arrives within a minute of a fall of the capacity overshoots by what the reserve holds. That made [K15](bugs/K15.md) more frequent until its last cause was fixed.
 
 ## One simpler controller
 "Pace from a calendar of the returns that were handed out" (06d08ee1, removed by 3460e08f) replaced the virtual queue and its five special cases. The tracker counts the returns that it has scheduled in each quarter of a second,

@@ -22,7 +22,7 @@ If every server is over 200 ms late for 300 ms, `QueueLimitEstimator` takes 90% 
 
 | Needs unanswered in the worst 10 s | Steal, two seeds | Bursts | Lasting |
 |---|---|---|---|
-| Clients that [wait for a late leader](late-trackers.md), without this signal | 15%, 24% | 0.5% | 41% |
+| Clients that wait for a late leader, without this signal | 15%, 24% | 0.5% | 41% |
 | With it | 0.1%, 0.1% | 0.3% | 42% |
 | After other changes to the shard, with a pace that also grows by half of the delay each second, and a doubling in 40 s | 0.1%, 6% | 16% | 39%, 33% |
 | The same with 80 s | 0.8%, 5% | 16% | 33%, 27% |

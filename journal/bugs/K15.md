@@ -1,6 +1,6 @@
 # K15: an overload outlasts the faults of some loaded schedules
 
-Status: open
+Status: fixed
 
 Found by `lab faults scenarios/fault-loaded.yaml`, in 3 of 10,002 schedules, while `RecoveryCheck` excused any pace above 85% load. Each traced schedule has a crowd of 1,000 viewers beside 500, and a tracker at its true limit.
 
@@ -59,8 +59,21 @@ The changes were chosen on these timelines. Of seeds 100001 to 100100, one faile
 
 **Cost.** Unanswered needs rose by 1% over the 56 runs, and by 6% over the 24. Cold trackers that are saturated for a few seconds no longer pace, so `LeaderPlacementTest` also counts their expired peers as an overload; both builds expire 39.
 
-**What remains.** All three remaining failures have the timeline of 100013. In the two that were traced, the admitted viewers' demand is at the tracker's true limit, a sixth of it refused joins, and the pace stays at 4 to 5 s.
+**What remained.** All three remaining failures had the timeline of 100013. In the two that were traced, the admitted viewers' demand is at the tracker's true limit, a sixth of it refused joins, and the pace stays at 4 to 5 s.
 Many repeated joins, which are never refused, arrive during its 18% of loss; whether they cause the excess was not tested. Which seeds fail changes with any change of the ranking, so no expected failure can pin one.
 `FaultScheduleTest.overloadEndsInEveryWorldOfATimelineWithACrowdDuringLoss` therefore runs that timeline in up to 100 worlds, and stops at the first lasting overload. On two builds, 1 of 12 and 1 of 8 worlds had one; four other timelines had none in 36.
 
-**Tests.** `HeldExchangesTest.slightExcessOfPeersWithoutADemandPacesNobody`, `PacerTest.waitingCrowdReplacesNoViewerUnderAShortPace`, `saturationOfOneRoundNearTheCapacityStopsOnlyTheJoins` and `paceThatDelaysNoMemberEndsSoonAfterTheSaturation`, and the six loaded seeds of `FaultScheduleTest`.
+**The last cause: repeated joins.** The fifth fix had exempted the join of a viewer that the shard had heard within 40 s, on the argument that it adds no load. Such joins were neither counted nor refused, and without the exemption the shard stays below its limit. Which viewers used it was not traced.
+
+| Worlds 1 to 26 of that timeline | With a lasting overload |
+|---|---|
+| With the join reserve for [brief overloads](../brief-overloads.md) | 9 |
+| Without that reserve | 5 |
+| The reserve only below 70% of the recent capacity | 8 |
+| That, and no replacement of viewers under a short pace | 8 |
+| That, and joins only up to 82% | 8 |
+| **Every join counts** | 0, and none of 100 has 1% of its replies paced at the end |
+
+**Cost.** In those worlds, about a fifth more list requests are refused or delayed, and 10 to 20% fewer lists are served.
+
+**Tests.** `FaultScheduleTest.overloadEndsInEveryWorldOfATimelineWithACrowdDuringLoss`, `HeldExchangesTest.slightExcessOfPeersWithoutADemandPacesNobody`, `PacerTest.waitingCrowdReplacesNoViewerUnderAShortPace`, `saturationOfOneRoundNearTheCapacityStopsOnlyTheJoins` and `paceThatDelaysNoMemberEndsSoonAfterTheSaturation`, and the six loaded seeds of `FaultScheduleTest`.

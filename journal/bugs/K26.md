@@ -24,4 +24,6 @@ On real trackers at three times their CPU capacity, 0.9 to 1.7% of the needs had
 That run alone also answered redirects while the leader was idle ("Spare only a former leader's redirects, and an idle leader's", removed by "Shed a follower's datagrams also while its leader is briefly idle").
 Most of the missing goodput is a lull from 25 s after the onset: every sparse link's third return goes to a follower, and the first paced viewers are due 10 s later.
 
+Pacing from [a calendar of scheduled returns](../brief-overloads.md#one-simpler-controller) did not change the onset either: at twice the CPU capacity, 4.4% of the needs had no reply in 3 s, against 5.1%.
+
 **Tests.** `OverloadTest.membersAtThreeTimesCapacityAreAnsweredFromTheStart` and `membersAtElevenTimesTheCpuAreAnsweredOrDelayedExplicitly`, expected failures.

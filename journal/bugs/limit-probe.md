@@ -14,4 +14,7 @@ It was there before hints, but the first probe came after the test's 100 s. View
 | Steps of up to 80 s in place of 50 s | 0 to 3.0%; 1.2 to 1.5% |
 | The queue returns to its length before the probe | 2.3 to 4.0%; 37%: the lower rate disproved the limit, and the pace ended |
 
+A later attempt lowered a confirmed estimate by 5%. All eight runs of the test then passed, but it was dropped: the growth passes that margin after 1.6 steps of up to 50 s, so it moves the probe beyond the test's end and does not remove it.
+It would also cost 5% of the goodput meanwhile. A slower probe conflicts with a quick return to normal: after a limit had doubled, viewers were still paced a minute later.
+
 **Test.** `OverloadTest.probeOfAPacketLimitPostponesFewExchanges`, an expected failure.

@@ -25,8 +25,6 @@ public final class AdmissionController {
     BACKLOGGED,
     /** The exchange would add a viewer that has no demand here yet. */
     REGISTRATION,
-    /** A join that adds no load, since its viewer is watching here already. */
-    REJOIN,
     ORDINARY
   }
 
@@ -119,7 +117,6 @@ public final class AdmissionController {
     return switch (standing) {
       case BACKLOGGED -> createRefusal(purpose, random);
       case REGISTRATION -> findRegistrationRefusal(nowMs);
-      case REJOIN -> null;
       case ORDINARY -> findJoinRefusal(purpose);
     };
   }

@@ -10,7 +10,6 @@ import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.shard.Shard;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Hashing;
-import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Signal;
@@ -216,9 +215,6 @@ public final class ShardLeader {
   Standing getStanding(Sender sender, Exchange exchange, long nowMs) {
     if (isBacklogged(nowMs)) {
       return Standing.BACKLOGGED;
-    }
-    if (exchange.purpose() == Purpose.JOIN && shard.isWatching(sender.getPeerId(), nowMs)) {
-      return Standing.REJOIN;
     }
     return shard.isRegistration(sender, exchange, nowMs)
         ? Standing.REGISTRATION

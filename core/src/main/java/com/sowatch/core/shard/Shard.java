@@ -48,7 +48,6 @@ import com.sowatch.protocol.Route;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Signal;
 import com.sowatch.protocol.Stamp;
-import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.TitleMove;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -279,15 +278,6 @@ public final class Shard {
         && exchange.wakeShardId() == null
         && sender.getRole() != Role.SERVER
         && !hasMember(sender.getPeerId());
-  }
-
-  /** Returns whether the viewer's latest exchange in this term was recent, and had a demand. */
-  public boolean isWatching(long peerId, long nowMs) {
-    int member = members.findMember(peerId);
-    return member != NONE
-        && tables.sessions.isHeard(member)
-        && members.getWatchedTitleId(member) >= 0
-        && tables.sessions.getLastExchangeMs(member) > nowMs - 2L * Timing.REFRESH_MS;
   }
 
   /** Expires leases and members. Call at least every 100 ms. */

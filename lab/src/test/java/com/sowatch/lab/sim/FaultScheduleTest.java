@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -61,8 +60,7 @@ class FaultScheduleTest {
     assertLoadedSchedulesPass(100_067, 100_137, 100_200);
   }
 
-  /** Which worlds fail changes with the ranking, so this stops at the first of many. */
-  @ExpectedFailure("K15")
+  /** Which worlds would fail changes with the ranking, so this runs many. */
   @Test
   void overloadEndsInEveryWorldOfATimelineWithACrowdDuringLoss() throws IOException {
     Scenario base = ScenarioLoader.loadScenario(Path.of("../scenarios/fault-loaded.yaml"));
@@ -70,6 +68,7 @@ class FaultScheduleTest {
 
     assertThat(
             LongStream.rangeClosed(1, 100)
+                .parallel()
                 .mapToObj(seed -> FaultRun.runTimeline(scenario, seed).failures())
                 .filter(failures ->
                     failures.stream().anyMatch(text -> text.startsWith("lasting overload")))
