@@ -43,12 +43,21 @@ def has_capability(request, capability):
     return bool(request["exchange"].get("capabilities", 0) & capability)
 
 
-def get_max_interval_ms(request):
+def get_max_interval_ms(request, acknowledgement):
     """The limits of docs/protocol.md: Reply and Hints, without the jitter."""
     exchange = request["exchange"]
-    if has_capability(request, HINTS_CAPABILITY) and not request.get("is_http"):
-        return 10_000 if exchange["offer"] else 21_000
-    return 13_000 if not exchange["offer"] else 4_500 if exchange["demand"] else 9_000
+    source_class = get_source_class(request)
+    can_upload = source_class == "OPEN" or (
+        source_class != "SERVERS_ONLY" and not is_tcp_only(request)
+    )
+    offer = exchange["offer"] if can_upload else None
+    if not has_capability(request, HINTS_CAPABILITY) or request.get("is_http"):
+        return 13_000 if not offer else 4_500 if exchange["demand"] else 9_000
+    if not offer:
+        return 21_000
+    if exchange.get("wake_shard_id") is not None:
+        return 13_000 if acknowledgement["lease_count"] else 10_000
+    return 20_000 if offer["load_percent"] and not acknowledgement["lease_count"] else 10_000
 
 
 def describe_viewer_kind(request):
@@ -349,7 +358,8 @@ class ExtendedChecker(Checker):
             request["exchange"]["offer"] and interval_ms >= 6_000
         )
         self.counts["intervals above 14 s"] += interval_ms > 14_000
-        limit_ms = get_max_interval_ms(request) + INTERVAL_JITTER_MS
+        acknowledgement = event["reply"]["acknowledgement"]
+        limit_ms = get_max_interval_ms(request, acknowledgement) + INTERVAL_JITTER_MS
         if interval_ms > limit_ms:
             self.report_violation(
                 "interval",
