@@ -39,8 +39,6 @@ final class LossSampler {
     arrivalKeys[index] = hash + nowMs;
     boolean isCopy = sequences[index] == (short) exchange.sequence();
     sequences[index] = (short) exchange.sequence();
-    sample.copyCandidateCount++;
-    sample.copyCount += isCopy && gapMs >= 0 && gapMs < Timing.REPLY_TIMEOUT_MS ? 1 : 0;
     // If the previous datagram arrived, its reply was late or lost, or the sender is lying.
     if ((gapMs < 0 || gapMs > (isCopy ? Timing.REPLY_TIMEOUT_MS : REPETITION_MS))
         && (isServer || viewerQuota.trySampleExchange(peerId, exchange.isRetry(), nowMs))) {

@@ -51,8 +51,6 @@ public final class SendThrottle {
   private final MovingRate sentRate = new MovingRate(RATE_WINDOW_MS);
   private final MovingRate receivedRate = new MovingRate(RATE_WINDOW_MS);
   private final double[] carriedRates = new double[CARRIED_PERIOD_COUNT];
-  private final MovingRate candidates = new MovingRate(RATE_WINDOW_MS);
-  private final MovingRate copies = new MovingRate(RATE_WINDOW_MS);
   private int periodIndex;
   private int periodSentCount;
   private int periodReceivedCount;
@@ -72,9 +70,6 @@ public final class SendThrottle {
     periodSentCount = 0;
     periodReceivedCount = 0;
     double loss = (double) droppedCount / Math.max(MIN_PACKET_COUNT, sentCount + droppedCount);
-    candidates.addEvents(0, PERIOD_MS);
-    copies.addEvents(0, PERIOD_MS);
-    loss = Math.max(loss, copies.getCount() / Math.max(20, candidates.getCount()) - 0.15);
     boolean isCongested =
         loss > TOLERATED_LOSS
             && rate * PERIOD_MS / 1_000 >= MIN_REPLY_SHARE * (sentCount + droppedCount);
@@ -101,12 +96,6 @@ public final class SendThrottle {
     double startMs = Math.max(idleMs, (double) nowMs);
     idleMs = startMs + 1_000.0 * datagramCount / maxPerSecond;
     return (long) (startMs - nowMs);
-  }
-
-  /** A copy of an exchange that had arrived suggests that its reply was dropped. */
-  synchronized void recordCopies(int candidateCount, int copyCount) {
-    candidates.addEvents(candidateCount, 0);
-    copies.addEvents(copyCount, 0);
   }
 
   /** Call with the requests of each read, discarded ones included. */

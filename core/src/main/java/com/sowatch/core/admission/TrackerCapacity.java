@@ -71,7 +71,6 @@ public final class TrackerCapacity {
   }
 
   synchronized Admission addSample(TrafficSample sample, long nowMs) {
-    sendThrottle.recordCopies(sample.copyCandidateCount, sample.copyCount);
     queueEstimator.addSample(sample, nowMs);
     sample.queueDelayMs = queueEstimator.getDelayMs();
     boolean isQueued = sample.queueDelayMs > 0;

@@ -13,10 +13,6 @@ final class TrafficSample {
   /** The viewers' exchanges that were too quick for the delay that servers' datagrams had. */
   int promptCount;
 
-  // The sampled exchanges, and those whose first copy had arrived.
-  int copyCandidateCount;
-  int copyCount;
-
   int serverExchangeCount;
   int admittedJoinCount;
   int refusedJoinCount;
