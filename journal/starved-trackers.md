@@ -45,7 +45,23 @@ The log now gives each move's reason; the reasons above were inferred from the m
 | It is a successor again, after its recovery | 10 minutes after the overload | 20 s |
 | It leads two shards again | Later still | 60 s |
 
+### On real trackers
+Three trackers on one core each, six shards, 6,000 modelled viewers, and 200 µs added to each request. Five busy loops shared one tracker's core from second 15 to second 60. One valid run each, on a busy machine; the second build has other changes too.
+
+| | 92c502a9 | d909f71f |
+|---|---|---|
+| Its shards left at second | 33, came back at 38, and left at 50 and 56 | 24 and 31 |
+| They returned at second | Not by the end, at 124 | 61 and 66 |
+| List p99 in the worst 5 s | 18 s | 4.0 s |
+| Refused list requests | 68 | 0 |
+
+Earlier runs with 450 µs, most of them void because the generator lagged, overloaded every tracker at the start. There the new planners were **worse**: the first shard left after 44 s or never, against 22 s. Their logs showed two faults, both changed in d909f71f; that load was not run again.
+
+- The wait of 30 s also applied to a tracker that carried its former rate easily again, so a brief overload of all barred every target. That takes 10 s again.
+- A new leader reports no rate for a second, so its shard seemed to fit the tracker that it had just left, and went back.
+
 ## What remains
+- A long pace inflates the estimate of a shard's demand, by several times in those runs. A shard that has not left in the first seconds may then find no target.
 - A machine under a CPU quota is fast while it leads nothing, so it is retried after 30 s, 2 minutes and 8 minutes. Each retry overloads one shard for about 5 s.
 - A starved tracker keeps a shard that it can carry, and may lose it by an election instead.
 - A shard can move only to its two followers.

@@ -5,7 +5,7 @@ Status: fixed
 **Found** by a model that ran `homes-zone-12` with 2M viewers on 92c502a9. Shard 23 refused 2,000 to 18,000 exchanges a second for nine minutes, and its thread was 79 to 96% busy with only 100,000 viewers.
 
 ## Cause
-The first explanation was that the planners counted viewers and not CPU time. That was true, and [was changed](../sharding.md), but it was not the whole cause. In the next run at 2M, the planners had cut the shard to 36,000 viewers
+The first explanation was that the planners counted viewers and not CPU time. That was true, and [was changed](../demand-balancing.md), but it was not the whole cause. In the next run at 2M, the planners had cut the shard to 36,000 viewers
 and its thread was under half busy, yet it still refused 2,000 to 7,000 exchanges a second, on whichever tracker led it. Its member count had stopped at 518,000, where the [heap's share](../shard-state.md#heap-accounting) admits no further dormant peer.
 
 Shard 23 is the home of the most popular title, which is split over 16 shards. Each device that caches that title registered with the home, was told to move it, and evicted it there. That left an empty record for 330 s.
