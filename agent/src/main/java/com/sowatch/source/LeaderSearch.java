@@ -179,11 +179,11 @@ final class LeaderSearch {
   }
 
   private int countLeaderAttempts(boolean isPaced) {
-    if (!hasAskedAlternate) {
-      return isPaced || lossyAnswerCount > 0 ? 2 : 1;
-    }
     // A new leader may be late, and the first alternate is then often the dead one.
     boolean isNewLeader = isLeaderHinted && silentAlternate == null;
+    if (!hasAskedAlternate && !isNewLeader) {
+      return isPaced || lossyAnswerCount > 0 ? 2 : 1;
+    }
     return isServer
         ? SERVER_LEADER_ATTEMPT_COUNT
         : isNewLeader ? 3 : timeoutCount <= earlyTimeoutCount ? 2 : 1;
@@ -234,6 +234,12 @@ final class LeaderSearch {
             && (!hasAskedAlternate || isLeaderConfirmed || (isLeaderProved && !isLeaderSuspect));
     adoptLeader(sender);
     wasAnswerAmbiguous = isAmbiguous && keepsLeader;
+  }
+
+  /** A new term's reply has not answered the pending exchange, so it counts as a hint. */
+  void onElected() {
+    onAcknowledged(true);
+    isLeaderHinted = true;
   }
 
   /** For a reply whose term cannot be compared. An alternate that has sent a hint is no leader. */

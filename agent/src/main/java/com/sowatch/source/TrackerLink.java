@@ -290,7 +290,8 @@ public final class TrackerLink {
    */
   void onUnusableAcknowledgement(Stamp stamp, long nowMs) {
     if (hasStamp() && stamp.term() > stampTerm) {
-      search.onAcknowledged(true);
+      search.onElected();
+      schedule.onLeaderChanged();
     } else if (stamp.term() == stampTerm && stamp.timeMs() > stampTimeMs) {
       schedule.raiseRoundTrip(nowMs - schedule.getUnansweredSinceMs());
     } else {
