@@ -164,8 +164,8 @@ final class LeaderSearch {
     return target.equals(silentLeader);
   }
 
-  /** {@code isPaced} makes loss the likelier cause. */
-  void onTimeout(boolean isPaced) {
+  /** With {@code isLossLikely}, the leader gets a second attempt before the first alternate. */
+  void onTimeout(boolean isLossLikely) {
     silentLeader = target.equals(leader) ? leader : silentLeader;
     timeoutCount++;
     if (isAskingAlternate) {
@@ -174,15 +174,15 @@ final class LeaderSearch {
       isAskingAlternate = isSweeping;
     } else {
       leaderTimeoutCount++;
-      isAskingAlternate = isSweeping || leaderTimeoutCount >= countLeaderAttempts(isPaced);
+      isAskingAlternate = isSweeping || leaderTimeoutCount >= countLeaderAttempts(isLossLikely);
     }
   }
 
-  private int countLeaderAttempts(boolean isPaced) {
+  private int countLeaderAttempts(boolean isLossLikely) {
     // A new leader may be late, and the first alternate is then often the dead one.
     boolean isNewLeader = isLeaderHinted && silentAlternate == null;
     if (!hasAskedAlternate && !isNewLeader) {
-      return isPaced || lossyAnswerCount > 0 ? 2 : 1;
+      return isLossLikely ? 2 : 1;
     }
     return isServer
         ? SERVER_LEADER_ATTEMPT_COUNT

@@ -307,6 +307,10 @@ final class SendSchedule {
     return nowMs - lastSentMs < 2L * smoothedRoundTripMs + MIN_URGENT_TIMEOUT_MS;
   }
 
+  boolean isTimeoutShort() {
+    return 2 * smoothedRoundTripMs < MIN_ROUTINE_TIMEOUT_MS;
+  }
+
   /** The estimate rises at once, because a link has only one sample in each interval. */
   void raiseRoundTrip(long roundTripMs) {
     smoothedRoundTripMs = Numbers.clamp(roundTripMs, smoothedRoundTripMs, Timing.REPLY_TIMEOUT_MS);

@@ -242,7 +242,8 @@ public final class TrackerLink {
    */
   void onTimeout(long lastReplyMs, long nowMs) {
     outageEvidence += lastReplyMs > schedule.getUnansweredSinceMs() ? 1 : 0;
-    search.onTimeout(schedule.isPaced());
+    // After two long timeouts, the round would have no time left for the successor.
+    search.onTimeout(schedule.isPaced() || (search.hasRecentLoss() && schedule.isTimeoutShort()));
     schedule.onTimeout(nowMs);
     dormancy.onFailure(nowMs);
   }

@@ -58,6 +58,32 @@ class LateTrackerTest extends TrackerClientFixture {
   }
 
   @Test
+  void successorOfALateLeaderGetsTheSecondAttemptAlsoAfterALoss() {
+    loseOneDatagram();
+    link.schedule.raiseRoundTrip(900);
+
+    runUntilSentCount(2);
+
+    assertThat(listTargetIndexes()).containsExactly(0, 1);
+  }
+
+  @Test
+  void leaderThatASupersededReplyHasShownIsNotBlamedForThePendingTimeout() {
+    request = REPAIR;
+    runUntilSentCount(2);
+    term = 2;
+    Reply supersededReply = createAcknowledgement(getLastExchange(), 0);
+    link.requestSource(nowMs);
+    runFor(10);
+    sent.clear();
+
+    deliverReply(supersededReply);
+    runUntilSentCount(1);
+
+    assertThat(listTargetIndexes()).containsExactly(1);
+  }
+
+  @Test
   void stampOfAReplyToAReplacedExchangeIsEchoed() {
     runUntilSentCount(1);
     Reply lateReply = createAcknowledgement(getLastExchange(), 0);
