@@ -35,4 +35,9 @@ Two filters that skewed the successors are gone ([capacity-rule.md](../capacity-
 `load/restart_at_half_load` and its variant are expected failures too: see [large-clusters.md](../large-clusters.md#restarts-and-a-kill-at-half-load).
 After [four fixes](../load-retest.md#rolling-restarts-at-half-load), one rolling restart expired no source, but raised the server share by 1.2 points and took 8 s too long.
 
-**Test.** `OverloadTest.successorWithLateCommitsExpiresNoSource`, an expected failure. `successorWithLateCommitsLeavesNoViewerWithoutASource` checks the promises in that run, which the expected failure would mask.
+**The last expiries of the small run** each followed one lost datagram, after which two returns went to the dead leader. [late-trackers.md](../late-trackers.md#finding-the-new-leader) has the fixes. That run now expires no source with 9 of 10 seeds. The traced remainders were sources whose audit by the lab, three round trips, met both a loss and the late commits.
+
+With 2M viewers and part of those fixes, a zone's loss expired 15 to 55 live sources a second, against 10 without a fault. The tracker's loss during the crowd expired up to 1,600 a second, while one tracker's network was saturated.
+**Open:** that case, and the rolling restart at half load, whose system test was not run again.
+
+**Tests.** `OverloadTest.successorWithLateCommitsExpiresNoSource`. `successorWithLateCommitsLeavesNoViewerWithoutASource` checks the promises in that run.

@@ -9,6 +9,16 @@ Lists rise from 0.05 to 0.13 a second and browser, and signals from 0.016 to 0.1
 
 A gateway's death does not do this, since the survivors pace their handshakes ([figures](../web-gateway.md#a-gateways-death)). It takes a fault between the gateways and the trackers.
 
+**Attempts,** on the test's run, where all 1,000 browsers return at once. In its first 10 s they send 3,150 exchanges, of which 630 meet a follower, and 1,740 signals.
+
+| Attempt, dropped | Datagrams in those 10 s, against 4,896; the limit is 3,400 |
+|---|---|
+| Peers register within 20 s, not 6 s | 4,836. A new path needs the second exchange at once anyway |
+| After a long silence, four attempts at the leader for each at an alternate | 4,691 |
+| Both | 4,666 |
+
+One exchange for each browser, a second for each peer, and two signals for each path already exceed the limit. So the paths would have to open over 20 s or more, on servers meanwhile.
+
 | Fix, not built | Why not |
 |---|---|
 | A longer backoff for browsers | It prolongs the time on servers after every outage |
