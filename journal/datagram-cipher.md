@@ -34,10 +34,13 @@ The three that lost were a few lines each, and were not committed.
 It had been [built and removed](serving-thread.md#cipher) before, for a gain of 2% in one profile. The paired measurement shows 2.1 to 2.5 µs. The first version passed slices of Java arrays.
 The second (7719aeeb) copies the datagram into native memory, passes plain addresses, and allocates nothing, where the JDK allocates 2.3 KB for each exchange.
 
-It used the JDK's cipher where the system lacked Nettle 3.8. The project allows no detection or fallback around cryptography, and RHEL 8 has an older ABI, so the library cannot be required either. "Return to the JDK's cipher again" removed it.
+It used the JDK's cipher where the system lacked Nettle 3.8. The project allows no detection or fallback around cryptography, and RHEL 8 has an older ABI, so the library cannot be required either. "Return to the JDK's cipher again" (88ef396d) removed it.
 
-No library that the project bundles offers the call: the BoringSSL inside Netty's QUIC library exports only JNI's entry points.
+No library that the project bundles offers the call: the BoringSSL inside Netty's QUIC library exports only JNI's entry points, as does Amazon's provider.
+Conscrypt 2.9, through the JDK's interface, took 1.52, 1.38 and 1.46 µs in a loop, against the JDK's 1.35, 1.37 and 1.38.
 
 ## What stands in the way
 A datagram costs the kernel about 5 µs for receiving and sending. Segmentation offload needs many datagrams for one recipient, and a shard has one for each. `io_uring` would spare only the entry to the call, which 64 datagrams share already.
 `AF_XDP` needs privileges and a dedicated queue. So the remaining gain lies in fewer datagrams.
+
+A follower's thread wakes twice for each probe, the second time only to end its pause. Avoiding that would save about 1% of the serving threads' time, and was not built.

@@ -1,5 +1,7 @@
 # One thread for each port
 
+A busy thread has since got [helpers](offloading.md) again.
+
 ## Problem
 At 500,000 viewers and 110,000 exchanges a second, the serving threads took 1.2 cores, the socket threads 1.1 and the codec threads 0.7. That is 27 µs an exchange, against a floor of about 11:
 4.5 in the kernel, 1.5 for cryptography and the rest for the shard. The two extra threads had been added [for failover headroom](failover-headroom.md). They cost four hand-offs for each batch, moved every datagram
