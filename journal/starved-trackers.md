@@ -36,6 +36,13 @@ a3c85e69 had no rule for steal, retried after 10 s, and moved any thread at 90% 
 Without swaps, a zone's loss can leave a survivor four shards instead of three. Survivors with four carried 63,000 exchanges a second in that run, at under 60% of a thread.
 The log now gives each move's reason; the reasons above were inferred from the metrics.
 
+## The second run at 2M
+With all of those changes and others, on other machines, `homes-zone-12` had 14 planned moves in its 450 s: eight for load, and six for equal counts. Two restarted or paused trackers with over 30% steal got no shard back before the zone's loss, as intended.
+It still missed the gate, 30 to 50 s after the zone's loss, when a survivor with three shards had 41 to 50% steal, and one of them lost its quorum of two for 4 s. Another moved exactly 20 s after a move for equal counts to the same target, so it had probably waited for that target to settle.
+An overloaded shard no longer waits for a target with fewer shards than the mean. Only `BusyMoveTest` shows that.
+
+That chain also took a shard from a survivor with four, at 40% of a thread, and passed through two machines with about 20 to 40% steal. Whether it helped is doubtful, but the rule on steal did not exclude them.
+
 ## Results
 `StarvedNodeTest` runs the real planners on a model of 12 trackers and 24 shards at 42% of a thread, one of them at 40% of its speed.
 

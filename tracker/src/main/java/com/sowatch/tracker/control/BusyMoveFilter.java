@@ -71,12 +71,19 @@ final class BusyMoveFilter {
     return true;
   }
 
-  /** A shard that returns from an overload ends its former leader's redirects, so need not wait. */
+  /**
+   * An overloaded shard need not wait for its former leader, whose redirects it ends, or for a node
+   * with fewer shards than the mean, whose network has room.
+   */
   private boolean isSettling(ClusterView view, Placement group, int targetId, long nowMs) {
     Move latest = latestMovesByNodeId.get(targetId);
-    return latest != null
-        && nowMs < latest.timeMs + SETTLING_MS
-        && !(latest.groupId.equals(group.groupId()) && isOverloaded(view, group));
+    if (latest == null || nowMs >= latest.timeMs + SETTLING_MS) {
+      return false;
+    }
+    List<Integer> leaderIds = view.findShardLeaderIds();
+    boolean isBelowMean =
+        Collections.frequency(leaderIds, targetId) + 1 <= leaderIds.size() / view.reports().size();
+    return !isOverloaded(view, group) || !(latest.groupId.equals(group.groupId()) || isBelowMean);
   }
 
   private boolean hasRoom(

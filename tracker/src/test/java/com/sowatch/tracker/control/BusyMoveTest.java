@@ -96,6 +96,28 @@ class BusyMoveTest extends ModelCluster {
   }
 
   @Test
+  void overloadedShardDoesNotWaitForASettlingNodeBelowTheMeanCount() {
+    Placement overloaded = layout.getShards().get(createView().findShardLeaderIds().indexOf(0));
+    int targetId = createView().findFollowerIds(overloaded).getFirst();
+    Placement other = layout.getShards().get(createView().findShardLeaderIds().indexOf(targetId));
+    int otherId =
+        createView().findFollowerIds(other).stream()
+            .filter(id -> id != 0)
+            .findFirst()
+            .orElseThrow();
+    var filter = new BusyMoveFilter();
+    filter.recordMove(createView(), Map.of(other, otherId), 0);
+    utilizationsByNodeId.put(0, 1.2);
+    loads.put(0, createLoad(0, createView().findShardLeaderIds()));
+    Map<Placement, Integer> move = Map.of(overloaded, targetId);
+    assertThat(filter.isAllowed(createView(), move, List.of(move), 5_000)).isFalse();
+
+    leaderIds.put(other.groupId(), otherId);
+
+    assertThat(filter.isAllowed(createView(), move, List.of(move), 5_000)).isTrue();
+  }
+
+  @Test
   void drainedNodeHandsOverWithoutSettling() {
     layout = layout.withNode(layout.getNode(0).withState(TrackerNode.State.DRAINING));
 
