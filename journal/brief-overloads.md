@@ -16,7 +16,7 @@ No pace can be taken back, so one slow second unlisted peers for half a minute. 
 | The loss sample excludes a copy of the same exchange for 3 s, not 0.7 s | Refusals under steal behind a queue from 0.16% to 0, together with a slower probe |
 | Only a fall of the members' rate to a quarter, not a half, is an outage | After 65% of the viewers left, refusals in the next 70 s fell by half |
 
-With 2M viewers, the first two changes and those to clients and placement took refusals from 6.9% to 0.003%.
+With 2M viewers, the first two changes and those to clients and placement took refusals from 6.9% to 0.003%, in a run that was void by generator lag.
 
 **Costs.** At twice the capacity, the worst 10 s have 3.8% of the needs unanswered, not 2.8%. A crowd that arrives within a minute of a fall of the capacity overshoots by what the reserve holds. That made [K15](bugs/K15.md) more frequent until its last cause was fixed.
 

@@ -58,19 +58,20 @@ At half of the CPU that it needs, a tracker that ignores the delay, as dc6fd203 
 
 ## The rules
 
-A refusal costs about 70% of an exchange, and under a packet limit all of it, so a tracker slows its senders instead. Its capacity is the lowest of three:
+A refusal costs about 70% of an exchange, and under a packet limit all of it, so a tracker slows its senders instead. Its capacity is the lowest of four:
 
 | Limit | Known from |
 |---|---|
 | A serving thread's CPU | Its busy time for each request, waiting for a processor included |
 | A packet limit in front of the socket | The received rate, once over 4% of list requests repeat a lost one. Each viewer's retries count once in 1 to 2 minutes. The estimate is dropped if a higher rate passes, or if the loss continues at a lower rate. That test paces viewers for 10 to 30 s when a loss with another cause begins, and again about every 8 minutes. The usual joins pass in an estimate's first minute, and for as long as servers report no loss |
+| [A queue](hidden-queue.md) in front of the socket | 90% of the received rate, once every server's datagrams are over 200 ms late. The estimate doubles in 45 s |
 | `admission_limit` | Configuration |
 
 | Load | Response |
 |---|---|
 | Any | Each acknowledgement says when to [return](../docs/protocol.md#sending) if the next exchange is lost, spread so that a third of the capacity suffices. Descriptors admit about 4% more viewers each second, and at least 50; the others carry a `join_delay_ms` |
-| Above 90% | Joins are delayed or refused, and so are returns from a fallback shard |
-| Above 97.5% for more than a burst of 1 s | Every reply to a viewer carries `pace_ms`: the length of a virtual queue that drains at that rate. Up to 6 s, repairs still pass, and a few joins unless a crowd waits. A peer is unlisted for the part of its pace above 15 s. Servers are never paced. Before any pace, the interval of peers without a demand grows by up to 4 s |
+| Above 90% | Joins are delayed or refused, and so are returns from a fallback shard. A reserve admits the usual ones [for a minute](brief-overloads.md) after a fall of the capacity, and in a leader's first 25 s |
+| Above 97.5% for more than a burst of 1 s | Every reply to a viewer carries `pace_ms`: the length of a virtual queue that drains at that rate. Up to 6 s, repairs still pass, and a few joins unless a crowd waits. A peer is unlisted for the part of its pace above 15 s, so a saturation begins with at most 12 s. Hints, wakes and copy orders stop. Servers are never paced. Before any pace, the interval of peers without a demand grows by up to 4 s |
 | Late commits | From 2 s, every exchange is refused. After 8 s above 1 s, the shard moves to another tracker, if one is healthy |
 
 `AdmissionController` makes these decisions. A saturated thread serves the newest datagrams first, gives servers every second turn, serves one viewer's burst last and in order, and discards those older than 3 s without decrypting them.

@@ -66,4 +66,6 @@ The three changes were measured together, in `sim`, with 5,000 viewers of `homes
 | Three dips of 1 to 6 s | 0.9% | **1.5%** | 44% |
 | `send-limit.yaml` at 1.2: replies paced | 15% | 0 | Collapse |
 
+The next run with 2M viewers paced nobody through the crowd and the tracker's loss, and left under 0.1% unanswered there. It had other machines and other changes too.
+
 The last column is [reply-policer](bugs/reply-policer.md).

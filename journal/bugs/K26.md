@@ -26,4 +26,6 @@ Most of the missing goodput is a lull from 25 s after the onset: every sparse li
 
 Pacing from [a calendar of scheduled returns](../brief-overloads.md#one-simpler-controller) did not change the onset either: at twice the CPU capacity, 4.4% of the needs had no reply in 3 s, against 5.1%.
 
+With the limit of 12 s on a brief saturation's pace, and clients that wait longer for a late leader, one run on a busy machine had a goodput of 97% and **1.22%, and failed**. A third of those needs fell in one burst of 3 s late in the run, whose cause was not found. It was not repeated.
+
 **Tests.** `OverloadTest.membersAtThreeTimesCapacityAreAnsweredFromTheStart` and `membersAtElevenTimesTheCpuAreAnsweredOrDelayedExplicitly`, expected failures.

@@ -55,4 +55,6 @@ During the collapse, the trackers still refused 1,940 of 3,560 exchanges a secon
 In the first, no shard changes its leader. The serving thread gets a third of the quota, and an exchange costs it twice the usual time, or more while the overload's new code paths are compiled.
 In the second, the metrics, the timers and the compiler take most of each rare turn.
 
+After the work on [brief overloads](../brief-overloads.md) and on replication's wake-ups, which did not aim at this, the second test still acknowledged nothing at 1/17 of a CPU. The first was void by generator lag.
+
 **Tests.** The system tests `load/cpu_overload_collapses_within_promised_range` and `load/cpu_saturation_collapses_goodput`, both expected failures.
