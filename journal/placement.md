@@ -114,7 +114,7 @@ The control leader polls every tracker twice a second, and applies these rules i
 | An added shard whose founder is down for 15 s | Starts with the other two |
 | A tracker that gives no lists | Loses all its shards at once, if it has lacked the current map for 5 s, or has had no datagrams for 3 s while others have; with under 100 members that send them, for 13 s from servers that others hear. HTTPS exchanges do not count. The second kind is tried again after 2 minutes |
 | A tracker that joins shards of 10,000 records or more | Is `warming up`, and given no leadership that another can take, while it compiles its code, for up to 7 s, or a replica catches up. Its first seconds as a leader count as neither overload nor isolation, unless almost no datagram arrives |
-| Leaders | Equal counts, by moving the smallest shards, unless the target has a thread above 80%, [is starved](starved-trackers.md), or the move would overload one. Large shards move one every 5 s, and not for 20 s after an election or a tracker's start or stop; busy ones for 60 s while a tracker is down |
+| Leaders | Equal counts, by moving the smallest shards, unless the target has a thread above 80%, [is starved](starved-trackers.md), or the move would overload one. Large shards move one every 5 s, and not for 20 s after an election or a tracker's start or stop |
 | A replica that catches up | Gets snapshots and old entries at up to 25 MB/s from each tracker, or a quarter of that while its device drops packets |
 | A shard with 5,000 exchanges a second | Its optional moves [wait for earlier ones, and for an overload to last](busy-moves.md) |
 | An overloaded thread | After 5 of 10 s above 80% or paced, and 8 s after any election, loses a shard to a replica that is predicted to be 20 points lower. The tracker is tried again [when its speed has recovered](starved-trackers.md), from 30 s on, or else after 10 minutes. Each failed retry lengthens the wait |

@@ -42,7 +42,6 @@ It still missed the gate, 30 to 50 s after the zone's loss, when a survivor with
 An overloaded shard no longer waits for a target with fewer shards than the mean. Only `BusyMoveTest` shows that.
 
 That chain also took a shard from a survivor with four, at 40% of a thread, and passed through two machines with about 20 to 40% steal. Whether it helped is doubtful, but the rule on steal did not exclude them.
-While a tracker is down, busy shards now move for equal counts only 60 s after the last election, when its redirects have subsided. That too has run only in `BusyMoveTest`.
 
 ## Results
 `StarvedNodeTest` runs the real planners on a model of 12 trackers and 24 shards at 42% of a thread, one of them at 40% of its speed.

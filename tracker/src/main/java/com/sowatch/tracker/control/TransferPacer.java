@@ -19,9 +19,6 @@ final class TransferPacer {
   /** Balancing waits this long after an election, or after a node has stopped or resumed. */
   static final int STABLE_PERIOD_MS = 20_000;
 
-  /** While a node is down, its busy shards' clients need redirects for up to this long. */
-  static final int RECOVERY_PERIOD_MS = 60_000;
-
   /** An overloaded thread waits only until the failover's own burst of work is over. */
   static final int OVERLOAD_STABLE_PERIOD_MS = 8_000;
 
@@ -107,11 +104,6 @@ final class TransferPacer {
     return transfers;
   }
 
-  private static boolean isRecovering(ClusterView view, Placement group) {
-    return BusyMoveFilter.isBusy(view, group)
-        && !view.reports().keySet().containsAll(view.layout().getMemberIds());
-  }
-
   private boolean tryStartMove(
       ClusterView view,
       Set<Placement> groups,
@@ -137,7 +129,7 @@ final class TransferPacer {
         int stablePeriodMs =
             view.getLoad(leaderId).isOverloaded(shard.load().shardId())
                 ? OVERLOAD_STABLE_PERIOD_MS
-                : isRecovering(view, group) ? RECOVERY_PERIOD_MS : STABLE_PERIOD_MS;
+                : STABLE_PERIOD_MS;
         boolean isSwap = groups.size() > 1;
         if (nowMs < nextTransferMs
             || (isSwap && nowMs < nextSwapMs)

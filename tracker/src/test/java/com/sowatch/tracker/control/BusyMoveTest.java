@@ -118,22 +118,6 @@ class BusyMoveTest extends ModelCluster {
   }
 
   @Test
-  void balancingWaitsAMinuteAfterANodeHasFailed() {
-    deadIds.add(0);
-    int fullId =
-        createView().findShardLeaderIds().stream()
-            .filter(id -> Collections.frequency(createView().findShardLeaderIds(), id) == 3)
-            .findFirst()
-            .orElseThrow();
-    layout.getShards().stream()
-        .filter(shard -> shard.replicaIds().contains(fullId))
-        .forEach(shard -> leaderIds.put(shard.groupId(), fullId));
-
-    assertThat(runCluster(TransferPacer.RECOVERY_PERIOD_MS / 1_000)).isEmpty();
-    assertThat(runCluster(1)).hasSize(1);
-  }
-
-  @Test
   void drainedNodeHandsOverWithoutSettling() {
     layout = layout.withNode(layout.getNode(0).withState(TrackerNode.State.DRAINING));
 

@@ -156,7 +156,6 @@ class StarvedNodeTest extends LoadedModelCluster {
     deadIds.addAll(List.of(0, 3, 6, 9));
 
     assertThat(layout.getMemberIds()).allMatch(nodeId -> countShards(nodeId) <= 4);
-    assertThat(runCluster(TransferPacer.RECOVERY_PERIOD_MS / 1_000)).isEmpty();
     runCluster(60);
     assertThat(layout.getMemberIds()).allMatch(nodeId -> countShards(nodeId) <= 3);
   }
