@@ -42,6 +42,8 @@ It still missed the gate, 30 to 50 s after the zone's loss, when a survivor with
 An overloaded shard no longer waits for a target with fewer shards than the mean. Only `BusyMoveTest` shows that.
 
 That chain also took a shard from a survivor with four, at 40% of a thread, and passed through two machines with about 20 to 40% steal. Whether it helped is doubtful, but the rule on steal did not exclude them.
+I tried a wait of 60 s instead of 20 for such moves while a tracker is down ("Balance busy shards only a minute after a failure", f726f874; removed by "Remove the longer wait for balancing after a failure", 5cd21d68).
+Three tests of `LoadPlacementTest` expect even counts 30 s after a loss, and nothing had measured a gain.
 
 ## Results
 `StarvedNodeTest` runs the real planners on a model of 12 trackers and 24 shards at 42% of a thread, one of them at 40% of its speed.
