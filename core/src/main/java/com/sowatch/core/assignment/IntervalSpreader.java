@@ -2,8 +2,6 @@ package com.sowatch.core.assignment;
 
 import static com.sowatch.core.flat.Rows.NEVER;
 
-import com.sowatch.protocol.Timing;
-
 /**
  * Flattens the waves of exchanges that a crowd, a failover or an outage starts, and that equal
  * intervals would repeat without end. Due times are handed out at about the mean rate, so those who
@@ -27,12 +25,6 @@ final class IntervalSpreader {
   private double exchangeCount;
   private double elapsedMs;
 
-  /**
-   * The weight of an exchange. Otherwise short intervals raise the rate, and so persist: for
-   * minutes if they are refreshes. A heartbeat's recover without it.
-   */
-  private double exchangeWeight = 1;
-
   private long updatedMs = NEVER;
   private double dueMs;
 
@@ -44,7 +36,7 @@ final class IntervalSpreader {
   int takeIntervalMs(long nowMs) {
     long stepMs = updatedMs == NEVER ? 0 : Math.min(nowMs - updatedMs, RATE_WINDOW_MS);
     double retainedShare = 1 - (double) stepMs / RATE_WINDOW_MS;
-    exchangeCount = exchangeCount * retainedShare + exchangeWeight;
+    exchangeCount = exchangeCount * retainedShare + 1;
     elapsedMs = elapsedMs * retainedShare + stepMs;
     updatedMs = nowMs;
     boolean isRateKnown =
@@ -55,7 +47,6 @@ final class IntervalSpreader {
             dueMs + spacingMs,
             nowMs + MIN_INTERVAL_SHARE * intervalMs,
             (double) nowMs + intervalMs);
-    exchangeWeight = intervalMs >= Timing.REFRESH_MS ? (dueMs - nowMs) / intervalMs : 1;
     return (int) (dueMs - nowMs);
   }
 }

@@ -2,9 +2,7 @@ package com.sowatch.core.assignment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.protocol.Timing;
 import java.util.Arrays;
-import java.util.IntSummaryStatistics;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -28,25 +26,6 @@ class IntervalSpreaderTest {
     int[] countsBySecond = countExchanges(INTERVAL_MS);
 
     assertThat(Arrays.stream(countsBySecond, 0, 100).sum()).isLessThan(MEMBER_COUNT * 101 / 10);
-  }
-
-  @Test
-  void refreshIntervalsRecoverAfterTheJoinsOfACrowd() {
-    var spreader = new IntervalSpreader(Timing.REFRESH_MS);
-    Queue<Integer> dueTimesMs = new PriorityQueue<>();
-    new SplittableRandom(1).ints(MEMBER_COUNT, 0, INTERVAL_MS).forEach(dueTimesMs::add);
-    var intervalsMs = new IntSummaryStatistics();
-
-    while (dueTimesMs.element() < 160_000) {
-      int nowMs = dueTimesMs.remove();
-      int intervalMs = spreader.takeIntervalMs(nowMs);
-      dueTimesMs.add(nowMs + intervalMs);
-      if (nowMs >= 100_000) {
-        intervalsMs.accept(intervalMs);
-      }
-    }
-
-    assertThat(intervalsMs.getAverage()).isGreaterThan(19_500);
   }
 
   /** Counts the exchanges of members whose first ones are spread over {@code startMs}. */
