@@ -1,8 +1,8 @@
 # Fewer exchanges behind home routers
 
-**Viewers of `homes-sample` send 0.13 exchanges a second, down from 0.15, for 0.21 to 0.24 points of delivery cost. The aim was 0.11 for 0.2 points, and is not met.**
+**Viewers of `homes` send 0.13 exchanges a second, down from 0.15, for about 0.23 points of delivery cost. The aim was 0.11 for 0.2 points, and is not met.**
 
-Every figure is from `sim`, with real shards and clients, and a modelled network. The *slice* is `homes` with 25,000 viewers and 500 titles of 80 ranks each, scored for 240 s. Its baseline matches `homes-sample`'s
+Unless stated, figures are from `sim`, with real shards and clients, and a modelled network. The *slice* is `homes` with 25,000 viewers and 500 titles of 80 ranks each, scored for 240 s. Its baseline matches `homes-sample`'s
 to 2%, but it gains more. Rates are viewers' exchanges per 1,000 viewers and second. Costs of nearly equal builds differ by about 0.05 points, and the later rows include other changes to searches.
 
 ## Problem
@@ -30,7 +30,7 @@ The baseline is 148 and 149 on seeds 1 and 2, at costs of 17.58 and 20.61%.
 | The same, only if its own source is a near playing peer, or few can use it | -9.5, -9.1 | +0.12, +0.09 | No: the same price |
 | **A viewer polls after a wake, and a failure starts a search at once** | +3.5, +3.7 | -0.11, -0.22 | Yes |
 | The search after a failure alone (0cf054ef), against both | -2.8, -2.1 | +0.05, +0.12 | No |
-| Refresh intervals recover after a wave | About -4 | About +0.1 | Yes |
+| Refresh intervals recover after a wave | -4.3, -5.2 | +0.14, +0.03 | No: beyond the budget |
 | Leased peers send only before their viewers renew | About -5 | About +0.17, on one seed | No |
 | Intervals of 10.5 and 21 s | -3.7 | +0.05 | No: it leaves 0.4 s for a first return |
 | 20 s for viewers without a demand (8b432986) | -1.8 | Not measured alone | No |
@@ -51,13 +51,16 @@ The lab's `expired_peer_share`, `peer_expiries` and `expired_live_sources` count
 ### Intervals that stayed short
 `IntervalSpreader` spaced due times by the measured rate, which its own short intervals had raised. 90 s after the joins, the mean refresh interval was still 16.0 s. Counting each exchange by its interval's share gives 19.5 s.
 A spacing factor of 1.2 gave 19.4 s, but would leave waves of 20%.
+"Let intervals return to their full length soon after a wave" (b63b74f0) has the weights, which also spare 7.5% of the lists. "Remove the weights of the interval spreader, which exceed the budget for delivery cost" (166929e4)
+removes them: `homes-quarter` had 0.07 of its 0.3 points left, and they cost 0.085 on average. They are the first thing to restore if that budget grows.
 
-Heartbeats had recovered without it (9.7 s, and 9.4 s with it), so they keep the old count. That was decided after `OverloadTest.successorWithLateCommitsExpiresNoSource` had failed with both weighted.
-One peer expires in that scenario on 2 of 8 seeds before the change, on 3 with both weighted, and on 1 as it is now, so the test cannot tell them apart.
+Heartbeats had recovered without it (9.7 s, and 9.4 s with it), so they kept the old count. That was decided after `OverloadTest.successorWithLateCommitsExpiresNoSource` had failed with both weighted.
+One peer expires in that scenario on 2 of 8 seeds before the change, on 3 with both weighted, and on 1 with only refreshes weighted, so the test cannot tell them apart.
 The 20 s for viewers without a demand were dropped after `joinsAtThreeTimesCapacityAreDelayedAndDisplaceNoMember` had failed with them: peers were expired for 0.11% of the time on its seed, and 0.01 to 0.03% on three others.
 
 ## Result
-`homes-sample`, one run each. The later builds include the cheaper searches, whose part of the cost was not measured. `homes-quarter` and `steady` were not run for this entry.
+At 44f92252, which has the kept changes, `homes-quarter` costs 16.64% for 16.41%, and 2M viewers on real trackers sent 0.134 datagrams a second for 0.16.
+These runs of `homes-sample`, one each, still had the spreader's weights. All later builds include the cheaper searches, whose part of the cost was not measured. `steady` was not run for this entry.
 
 | Seed | Exchanges a second | Delivery cost | Late pieces, of 6.5M |
 |---|---|---|---|
