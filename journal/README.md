@@ -69,6 +69,16 @@ One file for each design decision: the problem, every option with its numbers, a
 - [One budget for a tracker's heap](heap-budget.md)
 - [What cannot be reported or imported after lost writes](lost-writes-limits.md)
 - [What a tracker may do with a stored layout](stored-layouts.md)
+- [Absorbing a slow second](brief-overloads.md)
+- [The cipher, and the rest of a serving thread outside the shard](datagram-cipher.md)
+- [Placing titles by demand](demand-balancing.md)
+- [A queue in front of the socket](hidden-queue.md)
+- [Retries that do not multiply the load](late-trackers.md)
+- [More threads for a busy shard](offloading.md)
+- [What a tracker spends outside its serving threads](replication-cost.md)
+- [A shard's time on `homes`](search-time.md)
+- [Trackers on starved machines](starved-trackers.md)
+- [Fewer exchanges behind home routers](woken-links.md)
 
 ## Viewers and servers
 
@@ -181,11 +191,13 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Testing the fixes of the shard, the trackers' heap and sources' uploads](testing-shard-fixes.md)
 - [Testing the fixes of founding, recovery and membership](testing-control-fixes.md)
 - [Testing the viewer's fixes for 0.5](testing-viewer-fixes.md)
+- [`homes` with 2M viewers on twelve trackers](homes-at-full-size.md)
 
 ## Bugs
 
 ### Open
 
+- [reply-policer: a policer outside the machine that drops replies causes a lasting collapse](bugs/reply-policer.md)
 - [drill-policy: a server from a test cluster turns production's peers off](bugs/drill-policy.md)
 - [released-viewer-withdrawal: a viewer of release 0.4.0 with an invalid token missed a withdrawal](bugs/released-viewer-withdrawal.md)
 - [snapshot-change-timeout: a snapshot that takes over a minute never arrives](bugs/snapshot-change-timeout.md)
@@ -209,10 +221,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [unknown-follower: a follower that the control group has never heard is not named](bugs/unknown-follower.md)
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
 - [browser-return: browsers that regain the trackers at the same moment exceed the send rate](bugs/browser-return.md)
-- [outage-return: after a long outage of all trackers, viewers return to peers about 10 s too late for the gate](bugs/outage-return.md)
 - [K12: a restart beside a dead voter stops the group](bugs/K12.md)
 - [K13: a death after a fencing stops the group](bugs/K13.md)
-- [K15: an overload outlasts the faults of some loaded schedules](bugs/K15.md)
 - [K22: an account service without trackers issues passes for a withdrawn title](bugs/K22.md)
 - [K24: a viewer can starve after more than 64 servers have answered 429](bugs/K24.md)
 - [K25: servers and titles are lost to viewers during a tracker outage](bugs/K25.md)
@@ -247,6 +257,10 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Fixed
 
+- [expired-servers: a shard that has not heard its servers says that there is no source](bugs/expired-servers.md)
+- [saturated-shard: the home of a split title refuses thousands of exchanges a second](bugs/saturated-shard.md)
+- [outage-return: after a long outage of all trackers, viewers return to peers about 10 s too late for the gate](bugs/outage-return.md)
+- [K15: an overload outlasts the faults of some loaded schedules](bugs/K15.md)
 - [slow-heartbeat: with a long election timeout, a healthy cluster marks its copies as stale](bugs/slow-heartbeat.md)
 - [ambiguous-title-urls: attaching the next title changes the segments of the current one](bugs/ambiguous-title-urls.md)
 - [colon-in-reference: `publish URL` refuses a segment whose name has a time of day](bugs/colon-in-reference.md)

@@ -27,6 +27,9 @@ The table's factors come from its structures, and were not measured with a histo
 
 **Cost.** With that map, shards have 36% of their former share at 2 GiB, and 77% at 6 GiB. By the shard's own estimates, the documented numbers of viewers still fit, but fewer dormant peers do. A tracker also decodes only one earlier version of a large map at a time.
 
+That cost is real. `homes` with 500,000 viewers on the lab's former heaps of 2.7 GiB sent 0.20 exchanges a second for each viewer in place of 0.16, and servers sent 13% of the bytes, in one run. The likely cause is refused dormant peers: `sim`, which has no heap limit, showed no such change.
+The lab now gives trackers 28 kB for each viewer of a workload with returning devices, in place of 8 kB. Lending the maps' reserve to dormant peers is not possible, since acknowledged holdings must stay for 330 s. Counting only the replicas that lead would fail in a failover.
+
 **Runs.** On three trackers of 2 GiB, once each: 200 patches of 6,000 PIDs beside shards that 40,770 dormant peers had filled, 3,000 modelled servers fetching a full list of revocations, and titles up to the refusal with a restart. No tracker exited.
 
 ## What the budget does not cover
