@@ -54,16 +54,16 @@ So the groups work, and that run had no refusal. But more shards also raise the 
 
 A title on few servers can lack all of them in its shard, and a shard cannot be added as quickly as a thread becomes busy. "Register each server with every shard again" (4cdf4635) removed the groups.
 
-## Wrong guess
+## Shared processors
 I expected idle threads to be harmless, and first gave each replica one from four processors on. In a cold start of twelve shards, three trackers and the generator shared 4 vCPUs, each tracker counting all four as its own.
 
 | Threads | List requests refused | Generator's lag at p99 |
 |---|---|---|
-| One for each replica, and offloading | 12.4, 5.8, 5.1, 0.36% | 489, 221, 547, 158 ms |
-| One for each port, and offloading | 2.9, 9.6% | 97, 755 ms |
-| One for each port, no offloading | 0.09, 0.98, 0.12, 5.3% | 50, 7, 64, 113 ms |
+| One for each replica, and offloading | 12.4, 5.8, 5.1, 0.36, 2.5% | 489, 221, 547, 158, 193 ms |
+| One for each port, and offloading | 2.9, 9.6, 3.2, 14.8, 0.9% | 97, 755, 489, 401, 123 ms |
+| One for each port, no offloading | 0.09, 0.98, 0.12, 5.3, 3.0, 0, 8.5% | 50, 7, 64, 113, 313, 63, 24 ms |
 
-After the first and last rows, I raised the limit for a thread for each replica to eight processors. The middle row does not show that this helped. A build on the same vCPUs disturbed the runs with 2.9 and 5.3%, and other processes perhaps more.
+After the first runs, I raised the limit for a thread for each replica to eight processors. The later runs do not show that this helped, and refusals vary widely in all rows. The generator does lag more beside offloading, which probably takes its time. A build on the same vCPUs disturbed the runs with 2.9 and 5.3%, and other processes perhaps more.
 The refusals that I looked at were all in the first 15 s. No run had a violation. With four to seven processors, two leaders can still share a thread, which then offloads.
 
 ## What stands in the way
