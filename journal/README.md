@@ -192,6 +192,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Testing the fixes of founding, recovery and membership](testing-control-fixes.md)
 - [Testing the viewer's fixes for 0.5](testing-viewer-fixes.md)
 - [`homes` with 2M viewers on twelve trackers](homes-at-full-size.md)
+- [An audit of the work on speed](audit-speed-work.md)
+- [92c502a9 against the work on `homes`, with 500,000 viewers](speed-comparison.md)
 
 ## Bugs
 

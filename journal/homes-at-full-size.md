@@ -48,3 +48,60 @@ One machine cannot generate 2M viewers of `homes` through faults, and has no ste
 1. Do the scripts, NTP and the comparison of clocks work on separate machines? Eight machines of 2 vCPUs and 20,000 viewers answer that.
 2. After the first changes, what still keeps `homes-zone-12` from the gate? That needs the full 36 machines, once for each build.
 3. Does the final build meet the gate on two new seeds, does `zone-faults-12` still meet it, and what breaks first on six trackers?
+
+## Runs
+These are all runs at 2M; with the trial of the scripts, they took 685 core-hours. The method was that of the starting point, with NTP between the generators. Trackers ran on the machines as they came, with steal of up to 58%.
+From run 2 on, the generators with the most steal in a test of 15 s were given back first. Six trackers had heaps of 24 GB. No run had a violation, or more than 15 late pieces of about 14M.
+
+Runs 3 to 6 ran at the same time. Their first power loss was on time; their restarts came 12 to 18 s late, the cut and the pause 8 s, and the zones' losses 9 to 11 s. **The audit that follows a zone's loss therefore preceded it**, so only runs 1 and 2 check holdings after one.
+
+| | Commit; scenario; seed | Gate | Refused | Rise of the server share | Unanswered, worst 10 s | What happened |
+|---|---|---|---|---|---|---|
+| 1 | da807466; `homes-zone-12`; 8101 | **Void**, and missed | 0.003% | **2.2 points** | **1.6%** | Two generators lagged 121 and 129 ms. It showed [the cause of saturated-shard](bugs/saturated-shard.md), a [send throttle](send-throttle.md) that took steal for congestion, and 25 planned moves |
+| 2 | 44f92252; the same; 8102 | **Missed** | 0.07% | **3.9** | **4.4%** | Clean until the zone's loss. A survivor then had 50% steal, and one of its groups of two voters lost its majority for 4 s |
+| 3 | ce79db5c; the same; 8103 | Met | 0.008% | 1.1 | **1.17%** | The worst 10 s began 18 s after the zone's loss, and include a planned move |
+| 4 | The same; 8104 | Met | 0.00004% | 0.6 | 0.52% | |
+| 5 | ce79db5c; `zone-faults-12`; 8106 | Met | 0.008% | 0.7 | 0.21% outside the cut and the 30 s after it | |
+| 6 | ce79db5c; `homes-zone-6`; 8105 | **Missed** | **1.1%** | **53** | **55%** | See [six trackers](#six-trackers) |
+
+Little of the product changed between runs 2 and 3, so run 2's failure can recur on such a machine. Two of the three valid runs of `homes-zone-12` exceeded 1% of unanswered needs.
+
+## Where the time goes now
+The first 60 s of scoring, before any fault. The machines differ from those of the starting point, so the gain is only [measured on one machine](speed-comparison.md).
+
+| ce79db5c | Run 3 | Run 4 | Run 5, the reference workload | Limit |
+|---|---|---|---|---|
+| Exchanges a second | 262,000 | 266,000 | 215,000 | |
+| Trackers' CPU | 9.0 cores | 9.6 | 6.6 | 3.8, 3.8 and 3.3: 11 µs an exchange, and 0.9 cores |
+| List p50, by 5 s, without the round trip | 34 to 38 ms | 35 to 39 | 34 to 37 | About 3 ms; the rest is mostly the wait for a batch |
+| List p99 then | 63 to 232 ms | 78 to 535 | 60 to 243 | |
+| Worst p99 in the minute after the tracker's loss; the zone's | 0.4; 7.0 s | 0.3; 2.4 s | 1.3; 0.6 s | |
+| Leading threads' busy time: median; 90%; last | 25; 35; 39% | 29; 34; 38% | 18; 22; 27% | |
+| Machines' time: user; kernel; disk; stolen; idle | 8; 17; 1; 7; 67% | 9; 17; 1; 11; 63% | 6; 16; 1; 7; 70% | |
+| From the start of a tracker's cut until its shards were served | 1.1 s | 1.2 s | Not read | |
+| From a zone's: half of its shards; all | 1.1; 1.3 s | 1.2; 1.4 s | Not read | |
+
+The busiest threads are those on the machines with the most steal. No shard stands out by its work any more. Profiles of four trackers in runs 3 and 4 divide their samples as follows:
+
+| Shard's logic | Opening; sealing | Sending; receiving | Rest of serving | Replication | Other threads |
+|---|---|---|---|---|---|
+| 38% | 7%; 3% | 13%; 7% | 7% | 19% | 5% |
+
+## Six trackers
+They carried the steady load, the crowd and the first loss for a minute, with up to 0.9% of needs unanswered in 15 s. Two things then broke:
+
+1. **Probably the machines' network.** With five trackers at 80,000 to 90,000 exchanges a second each, a fifth of the exchanges were redirected, and 114,000 replies a second were paced. The median thread was under half busy, and a third of the vCPUs idle. That rate is [the tunnel's limit](where-the-time-goes.md#method), which was not measured again.
+2. **The rebuild of the emptied tracker.** Its 12 replicas had not all recovered when the zone was lost, 150 s later. Four or more shards had then lost two disks of three, and stayed without a leader. Playback went on from servers.
+
+## What stands in the way
+- **CPU is 2.4 to 2.5 times the limit.** The [shard's profile is flat](search-time.md), and [fewer exchanges](woken-links.md) cost delivery: `homes-quarter`, seed 701, rose from 16.41% to 16.64%, and to 16.73% with the spreader's weights, which were therefore removed.
+- **After a zone's loss, every survivor is in every quorum of its groups.** One starved machine then delays shards that it does not lead, until the replicas are replaced after 120 s (run 2).
+- **Planned moves follow a zone's loss within 30 s**, and each redirects a shard. Runs 2 to 4 all had their worst seconds then. Whether the moves cause that was not isolated.
+- A [lasting overload behind a queue](hidden-queue.md) is not controlled (run 6), and [a sudden doubling](brief-overloads.md) lowers the goodput below 80% for some seconds.
+
+## Wrong guesses
+- That saturated-shard was a shortage of CPU time. It was the heap's share.
+- That steal is a property of a machine's load. On these VMs, a process that never sleeps saw almost none, and one that sleeps every millisecond up to 48%, so each hand-off between threads is expensive.
+
+## Promises that were restated
+H4: intervals with an offer can be 13 or 20 s. C25: a dormant peer renews within 295 s. C16: the usual joins pass for a minute after a measured capacity has fallen. C11: `DEFERRED` can answer a join. V22: clients' timeouts. The 15 s and 5 s of the fourth promise are unchanged.
