@@ -48,3 +48,6 @@ Real processes on two cores of a busy machine, with the clients, a tracker and a
 | `benchmark-crowd`, 4,000 whole joins in 60 s | None failed; 4.3 to 4.4 ms of the account service; p50 0.13, 2.5, 2.3 s; **p99.9 10.5, 11.6, 13.9 s** |
 
 Against the 9.8 ms of the earlier client with two connections, the share is 47%. The crowd's times show two saturated cores, and say nothing about 200,000 joins, which were not run.
+
+## Question for separate machines
+What is the p99.9 of 200,000 whole joins in 60 s, from the account service to the first verified piece, and what keeps it above 4 s, also when a tracker dies meanwhile? They move 6.7 GB a second through TLS, and their clients alone need about 70 cores, so one machine cannot tell. Six machines test the scripts first.
