@@ -64,7 +64,6 @@ public final class AdminClient implements AutoCloseable {
 
   private static final int MAX_CONFLICT_COUNT = 200;
   private static final int MAX_RECOVERY_CONFLICT_COUNT = 3;
-  private static final int MAX_ERROR_BYTES = 16_384;
 
   private final Supplier<String> credential;
   private final TrackerConnections connections;
@@ -157,29 +156,17 @@ public final class AdminClient implements AutoCloseable {
   /** Returns what has changed since {@code position}, or a snapshot. */
   public CatalogueUpdate pollCatalogue(String followerId, @Nullable CataloguePosition position)
       throws IOException {
-    return pollCatalogue(followerId, position, FollowerState.fromPosition(position));
+    return new CatalogueDownloader(this, followerId)
+        .fetchUpdate(position, FollowerState.fromPosition(position));
   }
 
-  /** As {@link #pollCatalogue(String, CataloguePosition)}, and confirms only {@code state}. */
-  public CatalogueUpdate pollCatalogue(
-      String followerId, @Nullable CataloguePosition position, FollowerState state)
-      throws IOException {
-    List<CatalogueUpdate> pages = new ArrayList<>();
-    do {
-      var poll =
-          new CataloguePoll(
-              followerId, position, pages.isEmpty() ? null : pages.getLast().cursor());
-      pages.add(
-          readJson(
-              sendRequest(
-                  "/v1/catalogue/polls",
-                  createJsonRequest("POST", poll)
-                      .andThen(
-                          request -> request.setHeader(FollowerState.HEADER, Json.toText(state)))
-                      .andThen(request -> request.timeout(READ_TIMEOUT))),
-              CatalogueUpdate.class));
-    } while (pages.getLast().cursor() != null);
-    return CatalogueUpdate.joinPages(pages);
+  CatalogueUpdate fetchCataloguePage(CataloguePoll poll, FollowerState state) throws IOException {
+    Consumer<HttpRequest.Builder> customizer =
+        request ->
+            request.setHeader(FollowerState.HEADER, Json.toText(state)).timeout(READ_TIMEOUT);
+    return readJson(
+        sendRequest("/v1/catalogue/polls", createJsonRequest("POST", poll).andThen(customizer)),
+        CatalogueUpdate.class);
   }
 
   public RevocationUpdate pollRevocations(RevocationPoll poll) throws IOException {
@@ -442,6 +429,7 @@ public final class AdminClient implements AutoCloseable {
     HttpError missingRoute = null;
     HttpError rejection = null;
     boolean isAuthenticated = false;
+    Duration retryDelay = Duration.ZERO;
     Set<URI> rejectingUrls = new HashSet<>();
     int urlCount = candidates.size();
     // Further addresses come last, since they may belong to a tracker that has just failed.
@@ -472,6 +460,7 @@ public final class AdminClient implements AutoCloseable {
             || (e instanceof HttpError error && !isTrackerFailure(error))) {
           throw e;
         }
+        retryDelay = Collections.max(List.of(retryDelay, HttpError.findRetryDelay(e)));
         failures.add(target + ": " + ServiceRequests.describeFailure(e));
       }
     }
@@ -486,7 +475,8 @@ public final class AdminClient implements AutoCloseable {
     }
     boolean isRejected = !isAuthenticated && 2 * rejectingUrls.size() >= urlCount;
     throw new HttpError(
-        isRejected ? 401 : 503, "no tracker could answer (" + String.join("; ", failures) + ")");
+            isRejected ? 401 : 503, "no tracker could answer (" + String.join("; ", failures) + ")")
+        .withRetryDelay(retryDelay.isZero() ? null : retryDelay);
   }
 
   /** Status 500 is any error that a route did not expect, such as one of its disk. */
@@ -526,7 +516,7 @@ public final class AdminClient implements AutoCloseable {
     try {
       long sentMs = MonotonicClock.readMs();
       HttpResponse<InputStream> response = connections.sendRequest(target, request.build());
-      checkCertificate(response);
+      AdminResponses.checkCertificate(response);
       response
           .headers()
           .firstValue("Date")
@@ -534,7 +524,7 @@ public final class AdminClient implements AutoCloseable {
           .map(Date::toInstant)
           .ifPresent(date -> clock.recordDate(url, date, sentMs));
       if (response.statusCode() >= 400) {
-        throw readError(response);
+        throw AdminResponses.readError(response, READ_TIMEOUT);
       }
       connections.preferTarget(target);
       hasReachedTracker = true;
@@ -563,30 +553,11 @@ public final class AdminClient implements AutoCloseable {
             .timeout(WRITE_TIMEOUT);
   }
 
-  private static void checkCertificate(HttpResponse<InputStream> response) throws IOException {
-    try {
-      ClientTls.checkServerCertificate(response);
-    } catch (IOException e) {
-      response.body().close();
-      throw e;
-    }
-  }
-
   static <T> T readJson(HttpResponse<InputStream> response, Class<T> type) throws IOException {
     try (InputStream body = IdleWatchdog.guardInput(response.body(), READ_TIMEOUT)) {
       return Json.MAPPER.readValue(body, type);
     } catch (JacksonException e) {
       throw new IOException(response.uri() + ": invalid response: " + Json.describeError(e), e);
-    }
-  }
-
-  private static HttpError readError(HttpResponse<InputStream> response) throws IOException {
-    try (InputStream body = IdleWatchdog.guardInput(response.body(), READ_TIMEOUT)) {
-      int status = response.statusCode();
-      return new HttpError(
-          status,
-          ServiceRequests.describeResponse(status, body.readNBytes(MAX_ERROR_BYTES)),
-          response.headers().allValues("Retry-After").contains("0"));
     }
   }
 }

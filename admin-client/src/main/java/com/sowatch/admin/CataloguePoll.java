@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record CataloguePoll(
     String followerId, @Nullable CataloguePosition position, @Nullable Cursor cursor) {
+  /** The message of status 503 for a position or a cursor that is not in a tracker's history. */
+  public static final String UNKNOWN_POSITION =
+      "this tracker's copy of the catalogue lacks the poll's position";
+
   private static final Pattern FOLLOWER_ID = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,200}");
 
   /** The last record of a page, in the history that includes {@code head}. */

@@ -49,7 +49,8 @@ public record CatalogueUpdate(
         new ArrayList<>(records.values()),
         last.position,
         pages.getFirst().isSnapshot,
-        pages.stream().allMatch(CatalogueUpdate::isCurrent),
+        // Each page's history includes that of the previous page.
+        pages.getFirst().isCurrent && last.isCurrent,
         last.isDiverged,
         last.resolutionId,
         last.withdrawnEntries,

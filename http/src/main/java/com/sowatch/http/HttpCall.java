@@ -125,6 +125,16 @@ public final class HttpCall {
     return ((DuplexChannel) connection.channel).isInputShutdown();
   }
 
+  /**
+   * Throws if the client of a read or a poll has closed the connection, as after its timeout. TCP
+   * does not tell that from the close of one half.
+   */
+  public void checkClientConnected() throws HttpError {
+    if (isRefusable() && isInputClosed()) {
+      throw new HttpError(503, "the client has closed the connection");
+    }
+  }
+
   public boolean isSecure() {
     return isSecure;
   }
@@ -257,7 +267,7 @@ public final class HttpCall {
     }
     if (!trySendBufferedJson(status, body)) {
       if (isRefusable()) {
-        throw new HttpError(503, "too many large responses are being sent");
+        throw HttpError.createOverloadError("too many large responses are being sent");
       }
       streamJson(status, body);
     }
@@ -309,8 +319,8 @@ public final class HttpCall {
   }
 
   public void sendError(Exception failure) throws IOException {
-    if (failure instanceof HttpError error && error.isRetryable()) {
-      setResponseHeader("Retry-After", "0");
+    if (failure instanceof HttpError error && error.getRetryDelay() != null) {
+      setResponseHeader("Retry-After", Long.toString(error.getRetryDelay().toSeconds()));
     }
     String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     String code = failure instanceof HttpError error ? error.getCode() : null;

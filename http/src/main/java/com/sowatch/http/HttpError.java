@@ -3,6 +3,7 @@ package com.sowatch.http;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP error response. A handler throws it, and the admin client rethrows it. */
@@ -12,8 +13,10 @@ public final class HttpError extends IOException {
 
   private static final long serialVersionUID = 1;
 
+  private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofSeconds(2);
+
   private final int status;
-  private final boolean isRetryable;
+  private final @Nullable Duration retryDelay;
   private final @Nullable String code;
 
   /** The JSON body of an error response. */
@@ -26,15 +29,27 @@ public final class HttpError extends IOException {
 
   /** {@code isRetryable} stands for the header {@code Retry-After: 0}. */
   public HttpError(int status, String message, boolean isRetryable) {
-    this(status, message, isRetryable, null);
+    this(status, message, isRetryable ? Duration.ZERO : null, null);
   }
 
   private HttpError(
-      int status, @Nullable String message, boolean isRetryable, @Nullable String code) {
+      int status, @Nullable String message, @Nullable Duration retryDelay, @Nullable String code) {
     super(message);
     this.code = code;
     this.status = status;
-    this.isRetryable = isRetryable;
+    this.retryDelay = retryDelay;
+  }
+
+  /** Returns the refusal of a request for which there is no capacity now. */
+  public static HttpError createOverloadError(String message) {
+    return new HttpError(503, message).withRetryDelay(OVERLOAD_RETRY_DELAY);
+  }
+
+  /** Returns the {@code Retry-After} of {@code failure} if it is an HTTP error, and else zero. */
+  public static Duration findRetryDelay(Exception failure) {
+    return failure instanceof HttpError error && error.retryDelay != null
+        ? error.retryDelay
+        : Duration.ZERO;
   }
 
   /** Returns the status that a handler's exception is answered with. */
@@ -51,7 +66,16 @@ public final class HttpError extends IOException {
    * Returns this error with a {@code code}, by which programs tell it from others of its status.
    */
   public HttpError withCode(String newCode) {
-    return new HttpError(status, getMessage(), isRetryable, newCode);
+    return new HttpError(status, getMessage(), retryDelay, newCode);
+  }
+
+  /** Returns this error with the header {@code Retry-After}, or without it for null. */
+  public HttpError withRetryDelay(@Nullable Duration delay) {
+    return new HttpError(status, getMessage(), delay, code);
+  }
+
+  public @Nullable Duration getRetryDelay() {
+    return retryDelay;
   }
 
   public @Nullable String getCode() {
@@ -64,6 +88,6 @@ public final class HttpError extends IOException {
 
   /** Returns whether the request had no effect, and may be sent again at once. */
   public boolean isRetryable() {
-    return isRetryable;
+    return Duration.ZERO.equals(retryDelay);
   }
 }

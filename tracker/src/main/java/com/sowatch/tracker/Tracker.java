@@ -17,6 +17,7 @@ import com.sowatch.tracker.admin.BackupRoutes;
 import com.sowatch.tracker.admin.CatalogueRoutes;
 import com.sowatch.tracker.admin.ClusterRoutes;
 import com.sowatch.tracker.admin.CredentialRoutes;
+import com.sowatch.tracker.admin.DownloadLimiter;
 import com.sowatch.tracker.admin.FleetMonitor;
 import com.sowatch.tracker.admin.FollowerRegistry;
 import com.sowatch.tracker.admin.FollowerRoutes;
@@ -34,6 +35,7 @@ import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlSettings;
+import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.RepeatingTask;
 import com.sowatch.tracker.control.SplitRealigner;
@@ -178,13 +180,8 @@ public final class Tracker implements AutoCloseable {
     MetadataReplicator metadata = startMetadata(plane, adminClient, maps, http);
     OriginHealth origins = startOriginHealth(plane, metadata, maps, http);
     new CatalogueRoutes(plane, keys::getKeyRing, maintenance, metadata).addRoutes(http);
-    var followers =
-        new FollowerRoutes(config.clusterId(), plane.getStore(), keys::getKeyRing, maintenance);
-    followers.addRoutes(http);
-    addPart(new RepeatingTask("followers", FollowerRegistry.SAVE_INTERVAL, followers::savePolls))
-        .start();
+    FollowerRoutes followers = startFollowerRoutes(plane.getStore(), maintenance, http);
     JoinRateRoutes.addRoutes(http, plane, dataPlane);
-    RevocationRoutes.addRoutes(http, config.clusterId(), plane.getStore(), keys::getKeyRing);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
     addReportRoutes(plane, http);
     FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane, maps::getTopology));
@@ -207,6 +204,18 @@ public final class Tracker implements AutoCloseable {
     startHostMonitors(dataPlane, host);
     startKeyReload(plane, dataPlane, identity);
     logAddresses();
+  }
+
+  private FollowerRoutes startFollowerRoutes(
+      ControlStore store, CatalogueMaintenance maintenance, HttpService http) {
+    var downloads = new DownloadLimiter();
+    var followers =
+        new FollowerRoutes(config.clusterId(), store, keys::getKeyRing, maintenance, downloads);
+    followers.addRoutes(http);
+    addPart(new RepeatingTask("followers", FollowerRegistry.SAVE_INTERVAL, followers::savePolls))
+        .start();
+    RevocationRoutes.addRoutes(http, config.clusterId(), store, keys::getKeyRing, downloads);
+    return followers;
   }
 
   private TrafficRecorder startTrafficRecorder() {

@@ -1,6 +1,7 @@
 package com.sowatch.server.catalogue;
 
 import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.CatalogueDownloader;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.CatalogueUpdate;
@@ -54,7 +55,6 @@ public final class CatalogueFollower implements AutoCloseable {
   private static final int RESIGNING_SPREAD_MS_PER_RECORD = 15;
 
   private final AdminClient admin;
-  private final String followerId;
   private final LongSupplier clockMs;
   private final @Nullable StoredCopy<CatalogueFile.Content> file;
   private final AtomicReference<CatalogueCopy> copy;
@@ -75,6 +75,8 @@ public final class CatalogueFollower implements AutoCloseable {
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
 
   // Owned by the polling thread.
+  private final CatalogueDownloader downloader;
+  private final PollBackoff backoff = new PollBackoff();
   private final VersionWitness witness;
   private final DivergenceReporter reporter;
   private CatalogueCopy savedCopy;
@@ -93,7 +95,7 @@ public final class CatalogueFollower implements AutoCloseable {
   CatalogueFollower(
       AdminClient admin, String followerId, @Nullable Path storedCopy, LongSupplier clockMs) {
     this.admin = admin;
-    this.followerId = followerId;
+    downloader = new CatalogueDownloader(admin, followerId);
     this.clockMs = clockMs;
     answerMs = clockMs.getAsLong();
     reporter = new DivergenceReporter(admin, followerId);
@@ -304,7 +306,7 @@ public final class CatalogueFollower implements AutoCloseable {
 
   /** Applies the update too, unless it is a snapshot that a stale tracker has sent. */
   private CatalogueUpdate fetchUpdate(@Nullable CataloguePosition position) throws IOException {
-    CatalogueUpdate update = admin.pollCatalogue(followerId, position, describeStoredState());
+    CatalogueUpdate update = downloader.fetchUpdate(position, describeStoredState());
     answerMs = clockMs.getAsLong();
     isCredentialRejected = false;
     CatalogueCopy previous = getCopy();
@@ -367,9 +369,12 @@ public final class CatalogueFollower implements AutoCloseable {
         nextPoll = new CountDownLatch(1);
         pollRequests.drainPermits();
         int maxDelayMs = MAX_RETRY_INTERVAL_MS;
+        long minDelayMs = MIN_POLL_INTERVAL_MS;
         try {
           maxDelayMs = pollChanges();
+          backoff.recordSuccess();
         } catch (IOException | RuntimeException e) {
+          minDelayMs = Math.max(minDelayMs, backoff.computeDelayMs(e));
           if (e instanceof HttpError error && error.getStatus() == 401) {
             isCredentialRejected = true;
           }
@@ -380,8 +385,8 @@ public final class CatalogueFollower implements AutoCloseable {
         poll.countDown();
         saveRecords(StoredCopy::startFlush);
         int delayMs = ThreadLocalRandom.current().nextInt(maxDelayMs * 3 / 5, maxDelayMs);
-        Thread.sleep(MIN_POLL_INTERVAL_MS);
-        var _ = pollRequests.tryAcquire(delayMs - MIN_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        Thread.sleep(minDelayMs);
+        var _ = pollRequests.tryAcquire(delayMs - minDelayMs, TimeUnit.MILLISECONDS);
       }
     } catch (InterruptedException e) {
       LOGGER.debug("The polls of the catalogue have ended");

@@ -5,7 +5,6 @@ import static com.sowatch.tracker.admin.Routes.addWriteRoute;
 
 import com.sowatch.admin.CataloguePoll;
 import com.sowatch.admin.CatalogueStatus;
-import com.sowatch.admin.CatalogueUpdate;
 import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.DivergenceSelection;
 import com.sowatch.admin.FollowerState;
@@ -24,6 +23,7 @@ import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.CatalogueMaintenance;
+import com.sowatch.tracker.control.CataloguePages;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.Divergence;
 import com.sowatch.tracker.control.LostVersions;
@@ -60,6 +60,8 @@ public final class FollowerRoutes {
   private final Supplier<KeyRing> keyRing;
   private final CatalogueMaintenance maintenance;
   private final Catalogue catalogue;
+  private final CataloguePages pages;
+  private final DownloadLimiter downloads;
   private final Divergence divergence;
   private final FollowerRegistry registry;
 
@@ -67,18 +69,21 @@ public final class FollowerRoutes {
       String clusterId,
       ControlStore store,
       Supplier<KeyRing> keyRing,
-      CatalogueMaintenance maintenance) {
+      CatalogueMaintenance maintenance,
+      DownloadLimiter downloads) {
+    this.downloads = downloads;
     this.maintenance = maintenance;
     this.clusterId = clusterId;
     this.store = store;
     this.keyRing = keyRing;
     catalogue = new Catalogue(store);
+    pages = new CataloguePages(store);
     divergence = new Divergence(store);
     registry = new FollowerRegistry(store);
   }
 
   public void addRoutes(HttpService http) {
-    addJsonRoute(http, "POST", "/v1/catalogue/polls", Access.ACCOUNT, this::answerPoll);
+    Routes.addRoute(http, "POST", "/v1/catalogue/polls", Access.ACCOUNT, this::answerPoll);
     addJsonRoute(
         http, "POST", "/v1/catalogue/diverged-records", Access.ACCOUNT, this::recordReport);
     addJsonRoute(
@@ -155,13 +160,26 @@ public final class FollowerRoutes {
         });
   }
 
-  private CatalogueUpdate answerPoll(HttpCall call) throws IOException, InterruptedException {
+  private void answerPoll(HttpCall call) throws IOException, InterruptedException {
     CataloguePoll poll = call.readJson(CataloguePoll.class);
     checkFollowerId(call, poll.followerId());
     registry.recordPoll(
         poll.followerId(), readState(call, poll), call.getRemoteAddress().getAddress());
-    return catalogue.readUpdate(
-        poll, createSigner(), clusterId, keyRing.get().deriveAccessKeys().issueSamplePass());
+    CataloguePages.Selection page = pages.selectPage(poll);
+    call.checkClientConnected();
+    DownloadLimiter.PageSender sender =
+        () -> {
+          String samplePass = keyRing.get().deriveAccessKeys().issueSamplePass();
+          call.sendJson(pages.encodePage(page, createSigner(), clusterId, samplePass));
+        };
+    boolean isContinued = poll.cursor() != null;
+    if (page.isLarge() || isContinued) {
+      // Account services are few, and every new viewer depends on one.
+      boolean isServer = poll.followerId().startsWith(FollowerRegistry.SERVER_PREFIX);
+      downloads.sendPage(poll.followerId(), isContinued || !isServer, page.isLast(), sender);
+    } else {
+      sender.sendPage();
+    }
   }
 
   private static FollowerState readState(HttpCall call, CataloguePoll poll) throws HttpError {
@@ -193,7 +211,7 @@ public final class FollowerRoutes {
 
   private List<Integer> recordReport(HttpCall call) throws IOException, InterruptedException {
     if (!reportPermits.tryAcquire(REPORT_QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-      throw new HttpError(503, "too many followers are reporting records");
+      throw HttpError.createOverloadError("too many followers are reporting records");
     }
     var permitEnd = new CompletableFuture<Boolean>();
     var _ = permitEnd.thenRun(reportPermits::release);
@@ -202,6 +220,7 @@ public final class FollowerRoutes {
             () -> permitEnd.complete(true),
             CompletableFuture.delayedExecutor(REPORT_BODY_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     try {
+      call.checkClientConnected();
       DivergenceReport report = call.readJson(DivergenceReport.class);
       bodyTimeout.cancel(false);
       checkFollowerId(call, report.followerId());

@@ -3,6 +3,7 @@ package com.sowatch.tracker.admin;
 import com.google.common.collect.Sets;
 import com.sowatch.admin.Revocation;
 import com.sowatch.admin.RevocationPoll;
+import com.sowatch.admin.RevocationUpdate;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpService;
@@ -11,6 +12,7 @@ import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.Revocations;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Supplier;
 
@@ -18,10 +20,17 @@ import java.util.function.Supplier;
 public final class RevocationRoutes {
   private static final String SUBJECT_PATH = "/v1/revocations/subjects/{subject}";
 
+  /** About 32 kB. */
+  private static final int MAX_SMALL_LIST_SIZE = 250;
+
   private RevocationRoutes() {}
 
   public static void addRoutes(
-      HttpService http, String clusterId, ControlStore store, Supplier<KeyRing> keyRing) {
+      HttpService http,
+      String clusterId,
+      ControlStore store,
+      Supplier<KeyRing> keyRing,
+      DownloadLimiter downloads) {
     Revocations revocations = store.getRevocations();
     Routes.addReadRoute(
         http, "/v1/revocations", Access.OPERATOR, store, _ -> revocations.getStatus());
@@ -61,15 +70,27 @@ public final class RevocationRoutes {
           Routes.checkFallbackCall(call, keyRing.get(), store);
           return revocations.getStateLog().readPage(parseStateQuery(call), false);
         });
-    Routes.addJsonRoute(
+    Routes.addRoute(
         http,
         "POST",
         "/v1/revocations/polls",
         Access.ACCOUNT,
-        call ->
-            revocations.answerPoll(
-                call.readJson(RevocationPoll.class),
-                new DocumentSigner(keyRing.get(), "revocations of " + clusterId)));
+        call -> {
+          var signer = new DocumentSigner(keyRing.get(), "revocations of " + clusterId);
+          sendUpdate(
+              call, revocations.answerPoll(call.readJson(RevocationPoll.class), signer), downloads);
+        });
+  }
+
+  private static void sendUpdate(HttpCall call, RevocationUpdate update, DownloadLimiter downloads)
+      throws IOException {
+    call.checkClientConnected();
+    if (update.revocations() == null || update.revocations().size() <= MAX_SMALL_LIST_SIZE) {
+      call.sendJson(update);
+    } else {
+      // A revocation must arrive within a minute, also while the catalogue is being downloaded.
+      downloads.sendPage(call, true, true, () -> call.sendJson(update));
+    }
   }
 
   private static TitleStateQuery parseStateQuery(HttpCall call) {

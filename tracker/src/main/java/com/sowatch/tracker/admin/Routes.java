@@ -27,11 +27,23 @@ final class Routes {
   /** Adds a route that answers with JSON, or with 503 while a group that it needs is down. */
   static void addJsonRoute(
       HttpService http, String method, String pattern, Access access, JsonHandler handler) {
+    addRoute(http, method, pattern, access, call -> call.sendJson(handler.computeBody(call)));
+  }
+
+  /** Like {@link #addJsonRoute}, for a handler that sends the response itself. */
+  static void addRoute(
+      HttpService http, String method, String pattern, Access access, HttpService.Handler handler) {
     http.addRoute(
         method,
         pattern,
         access,
-        reportUnavailability(call -> call.sendJson(handler.computeBody(call))));
+        reportUnavailability(call -> {
+          // A health check may close its half of the connection.
+          if (access != Access.PUBLIC) {
+            call.checkClientConnected();
+          }
+          handler.handleCall(call);
+        }));
   }
 
   /**
@@ -65,6 +77,7 @@ final class Routes {
         call -> {
           if (!parseFlag(call, "allow_stale")) {
             store.confirmCopy();
+            call.checkClientConnected();
           } else if (store.getValue(ControlPlane.LAYOUT_KEY) == null) {
             throw new HttpError(503, ControlPlane.UNINITIALIZED_PROBLEM);
           }

@@ -1,9 +1,7 @@
 package com.sowatch.tracker.control;
 
 import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.admin.CataloguePoll;
 import com.sowatch.admin.CataloguePosition;
-import com.sowatch.admin.CatalogueUpdate;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
@@ -12,7 +10,6 @@ import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.protocol.content.TreeRoot;
 import com.sowatch.protocol.io.Json;
-import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.heap.HeapBudget;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -48,8 +45,6 @@ public final class Catalogue {
    * only with its {@link StoredRecord}.
    */
   static final String ORIGINS_PREFIX = "titles/origins/";
-
-  private static final int PAGE_RECORD_COUNT = 2_000;
 
   private final ControlStore store;
   private final CatalogueIndex index;
@@ -243,59 +238,6 @@ public final class Catalogue {
   /** Returns all titles that are replaced and not deleted yet, by id, from the local copy. */
   public List<TitleRecord> listAllReplacedRecords() {
     return index.listReplacedRecords();
-  }
-
-  /**
-   * Answers a follower. Only a copy that the control group has confirmed may say that the history
-   * lacks a position, since any other may just be behind.
-   */
-  public CatalogueUpdate readUpdate(
-      CataloguePoll poll, DocumentSigner signer, String clusterId, String samplePass)
-      throws InterruptedException {
-    boolean isCurrent = store.isFollowingLeader();
-    if (isCurrent) {
-      store.getFeatureVersion().completeUpgrade();
-    }
-    CataloguePosition position = poll.position();
-    CataloguePoll.Cursor cursor = poll.cursor();
-    if (cursor == null && position != null) {
-      cursor = new CataloguePoll.Cursor(position, position.sequence(), Integer.MAX_VALUE);
-    }
-    CatalogueIndex.Page page = cursor == null ? null : index.readPage(cursor, PAGE_RECORD_COUNT);
-    if (page == null && isCurrent) {
-      store.confirmCopy();
-      page = cursor == null ? null : index.readPage(cursor, PAGE_RECORD_COUNT);
-    }
-    boolean isSnapshot = page == null;
-    if (isSnapshot && poll.cursor() == null && (isCurrent || position == null)) {
-      page = index.readPage(null, PAGE_RECORD_COUNT);
-    }
-    if (page == null) {
-      throw new ReplicationException(
-          "this tracker's copy of the catalogue lacks the poll's position");
-    }
-    StoredRecord last = page.isLast() ? null : page.records().getLast();
-    return new CatalogueUpdate(
-        page.records().stream()
-            .map(record ->
-                record
-                    .signRecord(signer)
-                    .withServed(isServed(record.getId()))
-                    .withKeepsFile(
-                        store.getValue(CatalogueEdit.KEPT_FILE_PREFIX + record.getId()) != null))
-            .toList(),
-        page.head(),
-        isSnapshot,
-        isCurrent,
-        page.isDiverged(),
-        page.resolutionId(),
-        page.withdrawnEntries(),
-        signer.getKeyId(),
-        true,
-        clusterId,
-        samplePass,
-        LostVersions.signVersions(store, signer, clusterId),
-        last == null ? null : new CataloguePoll.Cursor(page.head(), last.sequence(), last.getId()));
   }
 
   /** Returns whether the local copy's history has {@code position} among its recent writes. */

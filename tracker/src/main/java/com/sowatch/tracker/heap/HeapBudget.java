@@ -24,6 +24,11 @@ public record HeapBudget(long heapBytes) {
     return Math.clamp(SMALL_HEAP_TABLE_BYTES, heapBytes / 3, heapBytes / 2);
   }
 
+  /** Returns the limit of the signed and encoded title records that are kept for followers. */
+  public long getMaxRecordCacheBytes() {
+    return heapBytes / 64;
+  }
+
   /** A table above its limit, as after an upgrade, still leaves the shards some heap. */
   public long computeShardBytes(long mapBytes, long tableBytes) {
     long fixedBytes =

@@ -67,9 +67,9 @@ class CataloguePollTest {
     var report = new DivergenceReport(server.id, List.copyOf(server.records.values()));
     await().until(() -> !stale.store.isFollowingLeader());
 
-    assertThatThrownBy(() -> stale.catalogue.readUpdate(poll, signer, "", ""))
+    assertThatThrownBy(() -> stale.readUpdate(poll, signer))
         .isInstanceOf(ReplicationException.class);
-    assertThat(stale.catalogue.readUpdate(earlierPoll, signer, "", "").isCurrent()).isFalse();
+    assertThat(stale.readUpdate(earlierPoll, signer).isCurrent()).isFalse();
     Future<?> delayedReport = startBlockedCall(() -> stale.divergence.recordReport(report, signer));
     stale.isPartitioned = false;
 
@@ -96,6 +96,21 @@ class CataloguePollTest {
   }
 
   @Test
+  void cachedRecordFollowsAChangeAndAnotherKey() throws Exception {
+    var poll = new CataloguePoll(server.id, null, null);
+    node.publishTitle("film", 1);
+    SignedTitleRecord first = node.readUpdate(poll, signer).records().getFirst();
+
+    node.catalogue.markServed(List.of(first.record()));
+    assertThat(node.readUpdate(poll, signer).records()).containsExactly(first.withServed(true));
+
+    var otherSigner = new DocumentSigner(KeyRing.generate(), "catalogue");
+    assertThat(node.readUpdate(poll, otherSigner).records())
+        .singleElement()
+        .matches(record -> StoredRecord.isAuthentic(record, otherSigner));
+  }
+
+  @Test
   void pagesIncludeAWriteBetweenThemAndEndAtARollback() throws Exception {
     node.publishTitle("first", 1);
     ControlTable.Page copy = group.table.readAll();
@@ -109,7 +124,7 @@ class CataloguePollTest {
     var poll = new CataloguePoll(server.id, null, first.cursor());
     node.changeState("first", WITHDRAWN);
 
-    CatalogueUpdate second = node.catalogue.readUpdate(poll, signer, "", "");
+    CatalogueUpdate second = node.readUpdate(poll, signer);
 
     assertThat(first.records().size() + second.records().size()).isEqualTo(2_102);
     assertThat(second.records().getLast().record().state()).isEqualTo(WITHDRAWN);
@@ -117,7 +132,7 @@ class CataloguePollTest {
     try (var rolledBack = new MockControlGroup(directory, copy, false)) {
       MockControlGroup.Node other = rolledBack.addNode();
       other.publishTitle("other", 3);
-      assertThatThrownBy(() -> other.catalogue.readUpdate(poll, signer, "", ""))
+      assertThatThrownBy(() -> other.readUpdate(poll, signer))
           .isInstanceOf(ReplicationException.class);
     }
   }

@@ -2,6 +2,8 @@ package com.sowatch.tracker.control;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.CataloguePoll;
+import com.sowatch.admin.CatalogueUpdate;
 import com.sowatch.admin.DivergedTitle;
 import com.sowatch.admin.DivergenceSelection;
 import com.sowatch.admin.SignedTitleRecord;
@@ -42,6 +44,7 @@ final class MockControlGroup implements AutoCloseable {
     final ControlStore store;
     final Catalogue catalogue;
     final Divergence divergence;
+    private final CataloguePages pages;
     volatile boolean isPartitioned;
     final AtomicInteger maxRequestBytes = new AtomicInteger();
     private final AtomicReference<Callable<?>> responseLoss = new AtomicReference<>();
@@ -50,6 +53,7 @@ final class MockControlGroup implements AutoCloseable {
       store = new ControlStore(directory.resolve(nodes.size() + ".gz"), rpc, () -> List.of(1));
       catalogue = new Catalogue(store);
       divergence = new Divergence(store);
+      pages = new CataloguePages(store);
       store.start();
     }
 
@@ -88,6 +92,12 @@ final class MockControlGroup implements AutoCloseable {
         batch = divergence.resolveTitles(createGuard(), selection, isImport);
       } while (titles.addAll(batch));
       return titles;
+    }
+
+    CatalogueUpdate readUpdate(CataloguePoll poll, DocumentSigner signer)
+        throws InterruptedException {
+      byte[] body = Json.toBytes(pages.encodePage(pages.selectPage(poll), signer, "", ""));
+      return Json.MAPPER.readValue(body, CatalogueUpdate.class);
     }
 
     List<SignedTitleRecord> readSnapshot(DocumentSigner signer) throws InterruptedException {

@@ -27,8 +27,7 @@ final class ModelFollower {
   /** Polls one page, and reports what the trackers lack. */
   CatalogueUpdate pollNode(MockControlGroup.Node node) throws InterruptedException {
     node.store.confirmCopy();
-    CatalogueUpdate update =
-        node.catalogue.readUpdate(new CataloguePoll(id, position, null), signer, "", "");
+    CatalogueUpdate update = node.readUpdate(new CataloguePoll(id, position, null), signer);
     if (update.isSnapshot()) {
       divergedRecords.addAll(records.values());
       records.clear();
