@@ -13,30 +13,48 @@ Each part of a tracker bounded itself against the whole heap: maps at 75%, shard
 
 ## Shares
 
-`HeapBudget` is applied every second. The figures are computed, for 6,000 PIDs without feeds and 40,000 titles.
+`HeapBudget` is applied every second. The figures are computed, in MiB, for 6,000 PIDs without feeds and 40,000 titles.
 
-| Part | Counted as | Limit | Of 2 GiB | Of 6 GiB |
-|---|---|---|---|---|
-| Idle | | | 64 MiB | 64 MiB |
-| Responses | Their limit | 1/16, and 256 MiB | 128 | 256 |
-| Maps | Seven versions: three for a change, and four that readers hold | 1/2; a map is refused if three versions exceed that | 961 | 961 |
-| Control table | 500 bytes an entry and 3 a character | 1/3, or [more of a small heap](bugs/small-heap-catalogue.md) | 180 | 180 |
-| Shards | The rest, of which [state](shard-state.md#heap-accounting) may take 70% | | 715 | 4,683 |
+| Part | Counted as | Limit | Of 2 GiB | Of 2.7 GiB | Of 6 GiB |
+|---|---|---|---|---|---|
+| Idle | | | 64 | 64 | 64 |
+| Active map | One version | A map is refused if three versions exceed 1/2 | 137 | 137 | 137 |
+| Control table | 500 bytes an entry and 3 a character | 1/3, or [more of a small heap](bugs/small-heap-catalogue.md) | 180 | 180 | 180 |
+| [Encoded records](followers-downloads.md) | 1/8 of the table | 1/64 | 22 | 22 | 22 |
+| Shards | The rest, less what the rules below take | | 1,380 | 2,320 | 5,740 |
+| Shards, with the first budget | | | 715 | 1,390 | 4,680 |
+
+A shard's [state](shard-state.md#heap-accounting) ends at 70% of its share, and at 90% while viewers replace evicted peers. The remainder is for garbage, and also takes what is short-lived. The share is cut only as far as these two sums need:
+
+| State at | Must fit beside it |
+|---|---|
+| 70% | Two more versions for a change, two earlier versions for readers, and full response buffers (1/16 of the heap, up to 256 MiB). Readers get four versions if seven fit in a quarter of the heap |
+| 90% | The two versions of a change |
 
 The table's factors come from its structures, and were not measured with a histogram. They give 4.7 kB for a title; the crash was at 5.9 kB, which includes everything else.
 
-**Cost.** With that map, shards have 36% of their former share at 2 GiB, and 77% at 6 GiB. By the shard's own estimates, the documented numbers of viewers still fit, but fewer dormant peers do. A tracker also decodes only one earlier version of a large map at a time.
+## The first budget reserved too much
 
-That cost is real. `homes` with 500,000 viewers on the lab's former heaps of 2.7 GiB sent 0.20 exchanges a second for each viewer in place of 0.16, and servers sent 13% of the bytes, in one run. The likely cause is refused dormant peers: `sim`, which has no heap limit, showed no such change.
-The lab now gives trackers 28 kB for each viewer of a workload with returning devices, in place of 8 kB. Lending the maps' reserve to dormant peers is not possible, since acknowledged holdings must stay for 330 s. Counting only the replicas that lead would fail in a failover.
+It took seven map versions and the response buffers from the shards at all times, on top of their own 30% for garbage. Since dormant peers get 47.5% of a share, they lost half of their room at 2.7 GiB.
+`homes` with 500,000 viewers then sent 0.20 exchanges a second for each viewer in place of 0.16, and servers sent 13% of the bytes, in one run. See [the bug](bugs/map-reserve-starves-shards.md).
 
-**Runs.** On three trackers of 2 GiB, once each: 200 patches of 6,000 PIDs beside shards that 40,770 dormant peers had filled, 3,000 modelled servers fetching a full list of revocations, and titles up to the refusal with a restart. No tracker exited.
+| Option, at 2.7 GiB | Share | Result |
+|---|---|---|
+| Shrink the share only while versions are in use | 2,360 | No bound: a version takes its memory at once, and acknowledged holdings must stay for 330 s |
+| Every short-lived part beside state at 90% | 1,820 | Still a third less than 92c502a9, for a sum that needs a crowd, full shards, a change and slow readers at once |
+| The two sums, with four versions for readers | 1,980 | |
+| The two sums, with two for a large map | 2,320 | Chosen. The active version no longer counts as a reader's, so an update stream and one slow client still fit |
+| Stop viewers from borrowing above 70% | 2,340 | It brings back [dormant-blocks-joins](bugs/dormant-blocks-joins.md) |
+| Count only the replicas that lead | | It would fail in a failover |
+
+**Cost.** Shards have 67% of 92c502a9's share at 2 GiB, 84% at 2.7 GiB and 93% at 6 GiB. That release's share was the whole heap, whatever else it held. A tracker decodes only one earlier version of a large map at a time.
 
 ## What the budget does not cover
 
 - The tracker that takes a write checks it against its own heap, so all need the same. A restore is not refused.
 - A map's size is checked once it has been parsed, which takes up to 400 MB at the limit of PIDs.
-- Readers may always hold two versions and decode two more. If a version exceeds 1/14 of the heap, as with 6,000 PIDs and feeds in 2 GiB, slow readers during a change can exceed the maps' share.
+- Readers may always hold two versions and decode two more. Both at once during a change exceed the first sum, as do five versions of over a tenth of the heap.
+- State at 90% leaves no room for readers and responses. It counts every replica as a leader, and a tracker leads a third of its replicas, or half after a zone's loss.
 - A larger map shrinks the shards' share at once, but their state only within minutes, in which [viewers may still add a fifth](bugs/share-cut-refuses-joins.md).
 - Servers' sets of titles, about 17 MB in each replica for 3,000 servers and 40,000 titles, come out of the shards' room for garbage.
 - Request bodies, manifests being sent, and responses below 64 KiB are bounded only by the number of connections.

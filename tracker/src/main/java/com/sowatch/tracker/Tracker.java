@@ -307,7 +307,7 @@ public final class Tracker implements AutoCloseable {
         () ->
             dataPlane.setShardHeap(
                 HeapBudget.PROCESS.computeShardBytes(
-                    maps.computeHeapShare(), plane.getStore().estimateHeapBytes()));
+                    maps.estimateHeapBytes(), plane.getStore().estimateHeapBytes()));
     divideHeap.run(); // Before any shard starts.
     addPart(new RepeatingTask("heap-division", Duration.ofSeconds(1), divideHeap::run)).start();
   }

@@ -11,6 +11,9 @@ final class MapMemory {
   /** The active version, a change's result, and the candidate that is decoded from it. */
   static final int RESIDENT_VERSION_COUNT = 3;
 
+  /** The earlier versions that readers may always hold. An update stream compares two. */
+  static final int MIN_PINNED_VERSION_COUNT = 2;
+
   /** Those that responses have pinned, and those that requests decode from the history. */
   static final int MAX_PINNED_VERSION_COUNT = 4;
 
@@ -29,12 +32,24 @@ final class MapMemory {
     return byteCount;
   }
 
-  /** Returns the heap that all versions may take while {@code sources} are active. */
+  /**
+   * Returns the heap that all versions may take while {@code sources} are active. Above a quarter
+   * of the heap, more versions for readers would cost the shards dormant peers.
+   */
   static long computeShareBytes(MapSources sources, HeapBudget budget) {
-    return Math.clamp(
-        (RESIDENT_VERSION_COUNT + MAX_PINNED_VERSION_COUNT) * estimateVersionBytes(sources),
-        budget.getMaxMapBytes() / 16,
-        budget.getMaxMapBytes());
+    long versionBytes = estimateVersionBytes(sources);
+    long shareBytes =
+        Math.clamp(
+            budget.heapBytes() / 4,
+            (RESIDENT_VERSION_COUNT + MIN_PINNED_VERSION_COUNT) * versionBytes,
+            (RESIDENT_VERSION_COUNT + MAX_PINNED_VERSION_COUNT) * versionBytes);
+    return Math.clamp(shareBytes, budget.getMaxMapBytes() / 16, budget.getMaxMapBytes());
+  }
+
+  static HeapBudget.MapBytes estimateMapBytes(MapSources sources, HeapBudget budget) {
+    long versionBytes = estimateVersionBytes(sources);
+    return new HeapBudget.MapBytes(
+        versionBytes, RESIDENT_VERSION_COUNT * versionBytes, computeShareBytes(sources, budget));
   }
 
   /** Throws 413 if {@code next} does not fit. A map that is already too large may still change. */

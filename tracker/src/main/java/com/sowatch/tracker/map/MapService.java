@@ -2,6 +2,7 @@ package com.sowatch.tracker.map;
 
 import com.google.common.primitives.Longs;
 import com.sowatch.admin.AdminClient;
+import com.sowatch.alto.MapSources;
 import com.sowatch.alto.Topology;
 import com.sowatch.alto.service.ResponseBody;
 import com.sowatch.http.HttpError;
@@ -68,14 +69,15 @@ public final class MapService implements AutoCloseable {
     peerClient = new ReplicaClient(client, cluster);
     this.cluster = cluster;
     store = new MapStore(directory);
-    replica = new MapReplica(store, listener);
+    pins = new PinnedVersions(this::getActiveSources, HeapBudget.PROCESS.heapBytes());
+    replica =
+        new MapReplica(
+            store, listener.andThen(topology -> pins.setActiveVersion(topology.getVersion())));
     receiver = new CandidateReceiver(store, replica);
     publisher = new MapPublisher(store, replica, cluster, peerClient, executor);
     synchronizer = new MapSynchronizer(replica, receiver, cluster, peerClient, publisher);
     historyRepair = new HistoryRepair(store, replica, cluster, peerClient, publisher);
     subscriptions = new Subscriptions(cluster);
-    pins =
-        new PinnedVersions(() -> replica.getActive().sources(), Runtime.getRuntime().maxMemory());
   }
 
   /** Adds the routes to {@code http}, and starts replicating and following. */
@@ -96,9 +98,12 @@ public final class MapService implements AutoCloseable {
     repeatTask("compaction", 2_000, () -> store.compactHistory(replica.getActive()));
   }
 
-  /** Returns the heap that the versions of the active map may take. */
-  public long computeHeapShare() {
-    return MapMemory.computeShareBytes(replica.getActive().sources(), HeapBudget.PROCESS);
+  public HeapBudget.MapBytes estimateHeapBytes() {
+    return MapMemory.estimateMapBytes(getActiveSources(), HeapBudget.PROCESS);
+  }
+
+  private MapSources getActiveSources() {
+    return replica.getActive().sources();
   }
 
   public Topology getTopology() {

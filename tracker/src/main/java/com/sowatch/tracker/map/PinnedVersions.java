@@ -1,5 +1,7 @@
 package com.sowatch.tracker.map;
 
+import static com.sowatch.tracker.map.MapMemory.MIN_PINNED_VERSION_COUNT;
+
 import com.google.common.collect.Maps;
 import com.sowatch.alto.MapSources;
 import com.sowatch.http.HttpError;
@@ -12,13 +14,11 @@ import java.util.function.Supplier;
 
 /** A response keeps its versions in memory, so slow clients must not hold too many. Thread-safe. */
 final class PinnedVersions {
-  /** An update stream compares two versions. */
-  private static final int MIN_PINNED_VERSION_COUNT = 2;
-
   private final Map<Thread, List<Long>> versionsByThread = new HashMap<>();
   private final Map<Thread, Integer> matrixCountsByThread = new HashMap<>();
   private final Supplier<MapSources> activeSources;
   private final HeapBudget budget;
+  private long activeVersion = -1;
 
   PinnedVersions(Supplier<MapSources> activeSources, long heapBytes) {
     this.activeSources = activeSources;
@@ -49,12 +49,22 @@ final class PinnedVersions {
         - matrixCountsByThread.values().stream().mapToInt(Integer::intValue).sum();
   }
 
-  /**
-   * Replaces this thread's versions, and disconnects the clients of the oldest if too many are in
-   * use.
-   */
+  /** Replaces this thread's versions. */
   synchronized void pinVersions(List<Long> versions) {
     versionsByThread.put(Thread.currentThread(), versions);
+    enforceLimit();
+  }
+
+  /** The active version is resident, and counts as pinned only once it has been replaced. */
+  synchronized void setActiveVersion(long version) {
+    activeVersion = version;
+    if (!versionsByThread.isEmpty()) {
+      enforceLimit();
+    }
+  }
+
+  /** Disconnects the clients of the oldest versions while too many are in use. */
+  private void enforceLimit() {
     int maxCount =
         Math.clamp(
             countSpareMatrices() / countMatricesPerVersion(),
@@ -62,7 +72,12 @@ final class PinnedVersions {
             MapMemory.MAX_PINNED_VERSION_COUNT);
     while (true) {
       List<Long> pinned =
-          versionsByThread.values().stream().flatMap(List::stream).distinct().sorted().toList();
+          versionsByThread.values().stream()
+              .flatMap(List::stream)
+              .filter(version -> version != activeVersion)
+              .distinct()
+              .sorted()
+              .toList();
       if (pinned.size() <= maxCount) {
         return;
       }

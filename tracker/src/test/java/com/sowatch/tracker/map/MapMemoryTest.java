@@ -1,5 +1,6 @@
 package com.sowatch.tracker.map;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +26,17 @@ class MapMemoryTest {
   void mapThatIsAlreadyTooLargeMayChange() {
     assertThatCode(() -> MapMemory.checkSize(createSources(200), createSources(200), BUDGET))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void readersGetFurtherVersionsOnlyWithinAQuarterOfTheHeap() {
+    MapSources sources = createSources(100);
+    long versionBytes = MapMemory.estimateVersionBytes(sources);
+
+    assertThat(MapMemory.computeShareBytes(sources, new HeapBudget(15 * versionBytes)))
+        .isEqualTo(5 * versionBytes);
+    assertThat(MapMemory.computeShareBytes(sources, new HeapBudget(40 * versionBytes)))
+        .isEqualTo(7 * versionBytes);
   }
 
   private static MapSources createSources(int pidCount) {

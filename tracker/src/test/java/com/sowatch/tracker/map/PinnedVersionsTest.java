@@ -10,6 +10,19 @@ import org.junit.jupiter.api.Test;
 
 class PinnedVersionsTest {
   @Test
+  void activeVersionCountsOnlyOnceItIsReplaced() {
+    // The share allows only the minimum of two earlier versions.
+    var pins = new PinnedVersions(() -> MapSources.EMPTY, 5 * 32);
+    pins.setActiveVersion(3);
+
+    pins.pinVersions(List.of(1L, 2L, 3L));
+    assertThat(Thread.interrupted()).isFalse();
+
+    pins.setActiveVersion(4);
+    assertThat(Thread.interrupted()).isTrue();
+  }
+
+  @Test
   void readersOfEarlierVersionsShareTheHeap() throws Exception {
     // The empty map counts as one byte, and gets 1/32 of the heap, so four matrices fit beside the
     // resident ones.
