@@ -4,8 +4,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
-/** The titles that have changed since their registration, by revision and then by id. Immutable. */
-public record TitleStateLog(List<Entry> entries) {
+/**
+ * The titles that have changed since their registration, by revision and then by id. Immutable.
+ *
+ * @param withdrawals those of {@code entries} that have a deadline, and so must not wait behind the
+ *     changes of a whole library
+ */
+public record TitleStateLog(List<Entry> entries, List<Entry> withdrawals) {
   /**
    * After a rollback, a query's position may be beyond these latest entries, so it gets them too.
    */
@@ -17,7 +22,18 @@ public record TitleStateLog(List<Entry> entries) {
   /** A title's state, and the revision of the control table that last changed it. */
   public record Entry(long revision, TitleState state) {}
 
+  /** Creates a log in which every unavailable state has a deadline. */
+  public TitleStateLog(List<Entry> entries) {
+    this(entries, entries.stream().filter(entry -> !entry.state.isAvailable()).toList());
+  }
+
   public TitleStatePage readPage(TitleStateQuery query, boolean isStale) {
+    return readPage(
+        query.id() == TitleStateQuery.WITHDRAWALS_ID ? withdrawals : entries, query, isStale);
+  }
+
+  private static TitleStatePage readPage(
+      List<Entry> entries, TitleStateQuery query, boolean isStale) {
     if (entries.isEmpty()) {
       return new TitleStatePage(new TitleStateQuery(query.id(), 0, 0), true, isStale, List.of());
     }

@@ -80,6 +80,8 @@ final class WithdrawalFallback implements AutoCloseable {
   private final StoredCopy<Content> file;
   private volatile Set<TitleRecord> undoneRecords = Set.of();
   private volatile TitleStateQuery latestQuery;
+  private volatile TitleStateQuery withdrawalQuery;
+  private volatile boolean hasBacklog;
   private volatile TitleStateQuery scanQuery = FIRST_SCAN_QUERY;
   private volatile TitleStateQuery subjectQuery;
   private volatile boolean hasSubjectBacklog = true;
@@ -106,7 +108,8 @@ final class WithdrawalFallback implements AutoCloseable {
     unavailableIds.addAll(storedContent.unavailableIds);
     storedContent.states.forEach(state -> statesById.put(state.titleId(), state));
     trackersByShardId.putAll(storedContent.trackersByShardId);
-    latestQuery = new TitleStateQuery(LATEST_QUERY_ID, catalogue.getCopy().getSequence(), 0);
+    latestQuery = createQuery(LATEST_QUERY_ID, catalogue);
+    withdrawalQuery = createQuery(TitleStateQuery.WITHDRAWALS_ID, catalogue);
     subjectQuery = createSubjectQuery(revocations);
   }
 
@@ -175,9 +178,12 @@ final class WithdrawalFallback implements AutoCloseable {
     TitleStateQuery next = page.nextQuery();
     if (next.id() == LATEST_QUERY_ID) {
       latestQuery = selectQuery(latestQuery, page);
+      hasBacklog = !page.isLast() || (hasBacklog && page.isStale());
       if (page.isLast() && !page.isStale()) {
         currentAnswerMs = MonotonicClock.readMs();
       }
+    } else if (next.id() == TitleStateQuery.WITHDRAWALS_ID) {
+      withdrawalQuery = selectQuery(withdrawalQuery, page);
     } else {
       scanQuery =
           page.isLast() && !page.isStale() ? FIRST_SCAN_QUERY : selectQuery(scanQuery, page);
@@ -213,10 +219,16 @@ final class WithdrawalFallback implements AutoCloseable {
       unavailableIds.clear();
       statesById.clear();
       undoneRecords = Set.of();
-      latestQuery = new TitleStateQuery(LATEST_QUERY_ID, catalogue.getCopy().getSequence(), 0);
+      latestQuery = createQuery(LATEST_QUERY_ID, catalogue);
+      withdrawalQuery = createQuery(TitleStateQuery.WITHDRAWALS_ID, catalogue);
+      hasBacklog = false;
       currentAnswerMs = MonotonicClock.readMs();
     } else {
       sendQuery(querySender, stepCount % STEPS_PER_SCAN_PAGE == 0 ? scanQuery : latestQuery);
+      // The changes of a whole library take minutes at a page in each step.
+      if (hasBacklog && stepCount % STEPS_PER_SCAN_PAGE == 3) {
+        sendQuery(querySender, withdrawalQuery);
+      }
     }
     if (revocations.isCurrent()) {
       subjectQuery = createSubjectQuery(revocations);
@@ -250,6 +262,10 @@ final class WithdrawalFallback implements AutoCloseable {
     if (!trackers.isEmpty()) {
       querySender.accept(trackers.get(ThreadLocalRandom.current().nextInt(trackers.size())), query);
     }
+  }
+
+  private static TitleStateQuery createQuery(int queryId, CatalogueFollower catalogue) {
+    return new TitleStateQuery(queryId, catalogue.getCopy().getSequence(), 0);
   }
 
   private static TitleStateQuery createSubjectQuery(RevocationFollower revocations) {

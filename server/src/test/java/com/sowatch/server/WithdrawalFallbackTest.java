@@ -81,6 +81,25 @@ class WithdrawalFallbackTest {
   }
 
   @Test
+  void withdrawalOvertakesTheChangesOfAWholeLibrary() throws IOException {
+    WithdrawalFallback fallback = startFallback(false);
+    fallback.setDirectory(TRACKERS);
+    int withdrawnId = 40_000;
+    var log =
+        new TitleStateLog(
+            IntStream.range(0, 80_000)
+                .mapToObj(
+                    id -> new TitleStateLog.Entry(9 + id, new TitleState(id, 1, id != withdrawnId)))
+                .toList());
+
+    for (int step = 0; step < 2_000 / WithdrawalFallback.STEP_INTERVAL.toMillis(); step++) {
+      runStep(fallback, log, false);
+    }
+
+    assertThat(fallback.checkTitle(withdrawnId)).isTrue();
+  }
+
+  @Test
   void staleTrackerDoesNotReverseAnUndo() throws IOException {
     WithdrawalFallback fallback = startFallback(false);
     fallback.setDirectory(TRACKERS);

@@ -11,7 +11,6 @@ import com.sowatch.admin.CataloguePosition;
 import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
-import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.auth.ContentTag;
 import com.sowatch.protocol.io.Json;
@@ -28,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -205,17 +205,23 @@ final class CatalogueIndex {
   synchronized TitleStateLog getStateLog() {
     applyChanges();
     if (stateLog == null) {
+      List<StoredRecord> changed =
+          recordsByOrder.values().stream().filter(stored -> stored.record().version() > 0).toList();
+      // A command that stops a name also stops its replaced titles. Their expiry has no deadline.
+      Set<Long> commandSequences =
+          streamRecords(unavailableIds)
+              .filter(stored -> stored.record().deletionEpochSecond() == 0)
+              .map(StoredRecord::sequence)
+              .collect(Collectors.toSet());
       stateLog =
           new TitleStateLog(
-              recordsByOrder.values().stream()
-                  .filter(stored -> stored.record().version() > 0)
-                  .map(stored ->
-                      new TitleStateLog.Entry(
-                          stored.sequence(),
-                          new TitleState(
-                              stored.getId(),
-                              stored.record().version(),
-                              stored.record().isAvailable())))
+              changed.stream().map(StoredRecord::toLogEntry).toList(),
+              changed.stream()
+                  .filter(stored ->
+                      stored.record().state() == TitleRecord.State.WITHDRAWN
+                          || (!stored.record().isAvailable()
+                              && commandSequences.contains(stored.sequence())))
+                  .map(StoredRecord::toLogEntry)
                   .toList());
     }
     return stateLog;

@@ -3,6 +3,8 @@ package com.sowatch.tracker.control;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.TitleState;
+import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.protocol.io.Json;
@@ -28,6 +30,11 @@ record StoredRecord(
 
   @Nullable TitleOrigins parseOrigins() {
     return originsText == null ? null : Json.MAPPER.readValue(originsText, TitleOrigins.class);
+  }
+
+  TitleStateLog.Entry toLogEntry() {
+    return new TitleStateLog.Entry(
+        sequence, new TitleState(getId(), record.version(), record.isAvailable()));
   }
 
   /** Returns the form in which records are compared. */

@@ -96,6 +96,21 @@ class CataloguePollTest {
   }
 
   @Test
+  void withdrawalLogHasCommandsButNoReplacementOrExpiry() throws Exception {
+    for (String name : List.of("withdrawn", "deleted", "replaced")) {
+      node.publishTitle(name, 1);
+      node.publishTitle(name, 2);
+    }
+    node.changeState("withdrawn", WITHDRAWN);
+    node.changeState("deleted", DELETED);
+    node.catalogue.deleteRecords(List.of(node.catalogue.listRecords("replaced").getFirst()));
+
+    assertThat(node.store.getCatalogueIndex().getStateLog().withdrawals())
+        .extracting(entry -> node.catalogue.findName(entry.state().titleId()))
+        .containsExactly("withdrawn", "withdrawn", "deleted", "deleted");
+  }
+
+  @Test
   void cachedRecordFollowsAChangeAndAnotherKey() throws Exception {
     var poll = new CataloguePoll(server.id, null, null);
     node.publishTitle("film", 1);
