@@ -99,6 +99,8 @@ paths:
       summary: The admin URL of every member.
       description: 'Unless the response has `Sowatch-Confirmed: true`, the list may be out of date, so keep the URLs that you know.'
       x-access: service
+      parameters:
+        - {name: Sowatch-Time-Ms, in: header, description: "The caller's Unix time, which decides between trackers whose clocks differ.", schema: {type: integer, format: int64}}
       responses:
         '200':
           description: OK
@@ -759,6 +761,31 @@ paths:
         '200':
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/unconfirmed:
+    get:
+      summary: The trackers that may lead a shard without the latest policy. Send `version` to /v1/policy/relayed on each.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  version: {$ref: '#/components/schemas/PolicyVersion'}
+                  admin_urls: {type: array, items: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/relayed:
+    put:
+      summary: Make this tracker enforce a committed policy until it reaches the control group or restarts.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PolicyVersion'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: boolean}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/policy/copy-budget:
     put:
@@ -1468,6 +1495,11 @@ components:
       type: object
       properties:
         is_enabled: {type: boolean}
+    PolicyVersion:
+      type: object
+      properties:
+        revision: {type: integer, format: int64}
+        policy: {$ref: '#/components/schemas/Policy'}
     Rollout:
       type: object
       properties:
@@ -1555,6 +1587,7 @@ components:
         slot_count: {type: integer}
         lease_count: {type: integer}
         is_unknown: {type: boolean, description: No shard has answered. The other fields are then empty.}
+        has_lost_title: {type: boolean, description: Whether a live server has held one of the unserved titles.}
         omitted_shard_count: {type: integer, description: 'The shards that did not answer, whose leases are not counted.'}
         unserved_title_count: {type: integer}
         unserved_title_names: {type: array, items: {type: string}}

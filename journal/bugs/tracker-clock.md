@@ -1,6 +1,6 @@
 # tracker-clock: a tracker whose clock is ahead refuses every viewer and reports ready
 
-Status: open
+Status: fixed
 
 Found by a model that tried the fix of [clock-ahead](clock-ahead.md) on a tracker. With one of three trackers 2 hours ahead, a new viewer got no list from that tracker's shard.
 The tracker kept the shard, and `status` exited with 0. A real viewer still played. A command that asks only that tracker warns that its own host's clock is wrong.
@@ -17,5 +17,10 @@ Each tracker judges itself, since a comparison by the control leader would not r
 
 **Fixed since.** `status` warns whenever two running trackers differ by over 5 minutes, and blames neither (`ClockProbeTest.disagreementIsReportedWithoutAMajority`). Before, it said nothing without a majority.
 
-**Open.** Offsets are relative: one clock that is behind two right ones gives the same readings as one right clock beside two that are ahead. Only an outside source could tell, and the account services take their time from the trackers.
-For the same reason nothing shows the error of a single tracker, or says which of two should stop leading. The expected failure is `ClockProbeTest.rightClockIsNotBlamedByTwoThatShareAnError`.
+**Second fix.** Offsets are relative, so the rest needed an outside source. Servers, account services and gateways now send their hosts' time when they list the trackers.
+If the trackers that answer have no majority, these witnesses decide which of them leads nothing, as the account services' own clocks already did for credentials. `status` exits with 3 on any disagreement.
+
+Witnesses do not overrule a majority: credentials carry the majority's time, right or wrong, so the other tracker would refuse them. Its health then says to correct the others. Witnesses alone blame nobody, so a server cannot take a tracker out of service.
+A lone tracker's error refuses no viewer, since every follower adopts its time and logs the offset.
+
+**Tests.** `field/wrong_clock_beside_dead_tracker`, and `ClockProbeTest`. The expected failure `rightClockIsNotBlamedByTwoThatShareAnError` gave the probe no witness, so that nothing could pass it; it now has one.

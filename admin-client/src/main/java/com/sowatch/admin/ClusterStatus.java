@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The cluster as one tracker sees it. Node ids are -1 where there is no such node.
  *
  * @param isReady whether the trackers are, the fleet is not {@linkplain FleetStatus#isDegraded
- *     degraded}, no title has only faulty origins, no manifest is missing, and the catalogue has
- *     not diverged
+ *     degraded}, no title has only faulty origins, no manifest is missing, no group lacks replicas,
+ *     the trackers' clocks agree, and the catalogue has not diverged
  * @param areTrackersReady whether every group has a leader and all of its replicas, on ready nodes,
  *     and the control group commits
  * @param isBalanced whether no replica or leadership is due to move

@@ -13,6 +13,7 @@ import java.util.Objects;
  * @param servers those that are not live first; possibly only the first of them
  * @param isUnknown whether no shard has answered, so that the other fields are empty
  * @param omittedShardCount the shards that did not answer, whose leases {@code leaseCount} lacks
+ * @param hasLostTitle whether a live server has held one of the unserved titles
  */
 public record FleetStatus(
     int liveCount,
@@ -24,13 +25,15 @@ public record FleetStatus(
     List<String> unservedTitleNames,
     List<Server> servers,
     boolean isUnknown,
-    Integer omittedShardCount) {
+    Integer omittedShardCount,
+    Boolean hasLostTitle) {
   public static final FleetStatus UNKNOWN =
-      new FleetStatus(0, 0, 0, 0, 0, 0, List.of(), List.of(), true, 0);
+      new FleetStatus(0, 0, 0, 0, 0, 0, List.of(), List.of(), true, 0, false);
 
-  /** Earlier releases send no {@code omittedShardCount}. */
+  /** Earlier releases send neither of the last two. */
   public FleetStatus {
     omittedShardCount = Objects.requireNonNullElse(omittedShardCount, 0);
+    hasLostTitle = Objects.requireNonNullElse(hasLostTitle, false);
   }
 
   /** Drained takes precedence, since the operator has taken such a server out. */
@@ -50,9 +53,9 @@ public record FleetStatus(
       int leaseCount,
       int titleCount) {}
 
-  /** Returns whether servers are down and a title has no other. */
+  /** Returns whether a title has, or may have, lost all its servers. */
   public boolean isDegraded() {
-    return downCount > 0 && unservedTitleCount > 0;
+    return isUnknown || hasLostTitle || (downCount > 0 && unservedTitleCount > 0);
   }
 
   public FleetStatus limitServers(int maxCount) {
@@ -66,6 +69,7 @@ public record FleetStatus(
         unservedTitleNames,
         servers.stream().limit(maxCount).toList(),
         isUnknown,
-        omittedShardCount);
+        omittedShardCount,
+        hasLostTitle);
   }
 }

@@ -7,6 +7,8 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,10 @@ public record FoundingClient(AdminClient client, String requestId) {
   public static final String BASE_PATH = PATH + "/revision";
   public static final String BACKUP_MEDIA_TYPE = "application/zip";
 
-  /** The client's Unix time in ms, which numbers a backup's versions if the tracker's is behind. */
+  /**
+   * The client's Unix time in ms. It numbers a backup's versions if the tracker's is behind, and
+   * decides between trackers whose clocks differ.
+   */
   public static final String TIME_HEADER = "Sowatch-Time-Ms";
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(30);
@@ -33,7 +38,7 @@ public record FoundingClient(AdminClient client, String requestId) {
    * Founds a cluster on empty seeds, and returns once it accepts writes.
    *
    * @param backup a ZIP archive, or null for an empty cluster
-   * @param timeout how long to try again while a seed does not answer
+   * @param timeout ends the call, unless a tracker is restoring {@code backup}; 0 for one attempt
    */
   public Founding foundCluster(@Nullable Path backup, Duration timeout)
       throws IOException, InterruptedException {
@@ -49,19 +54,55 @@ public record FoundingClient(AdminClient client, String requestId) {
     if (backup != null && body.contentLength() == 0) {
       throw new IOException(backup + " is empty");
     }
-    long deadlineNs = System.nanoTime() + timeout.toNanos();
-    while (true) {
-      try {
-        return AdminClient.readJson(
-            client.sendRequest(
-                PATH, customizer.andThen(client.fetchGuardHeaders(BASE_PATH, requestId))),
-            Founding.class);
-      } catch (HttpError e) {
-        if ((e.getStatus() != 503 && !e.isRetryable()) || System.nanoTime() - deadlineNs > 0) {
-          throw e;
-        }
-      }
-      Thread.sleep(RETRY_INTERVAL);
+    if (timeout.isZero()) {
+      return sendFounding(customizer.andThen(client.fetchGuardHeaders(BASE_PATH, requestId)));
     }
+    var deadline = Deadline.after(timeout);
+    String cause = "no tracker has answered";
+    try {
+      while (!deadline.hasPassed()) {
+        try {
+          return attemptFounding(customizer, backup != null, deadline);
+        } catch (HttpError e) {
+          if (e.getStatus() != 503 && !e.isRetryable()) {
+            throw e;
+          }
+          cause = String.valueOf(e.getMessage());
+        }
+        Thread.sleep(RETRY_INTERVAL);
+      }
+    } catch (TimeoutException | CancellationException _) {
+      throw describeTimeout(timeout, cause);
+    }
+    throw describeTimeout(timeout, cause);
+  }
+
+  private Founding attemptFounding(
+      Consumer<HttpRequest.Builder> customizer, boolean hasBackup, Deadline deadline)
+      throws IOException, InterruptedException, TimeoutException {
+    Consumer<HttpRequest.Builder> guarded =
+        customizer.andThen(
+            deadline.runRequest(() -> client.fetchGuardHeaders(BASE_PATH, requestId)));
+    if (!hasBackup) {
+      return deadline.runRequest(() -> sendFounding(guarded));
+    }
+    // A large restore takes minutes. It goes on while its tracker answers, but no other starts.
+    return sendFounding(
+        guarded.andThen(_ -> {
+          if (deadline.hasPassed()) {
+            throw new CancellationException();
+          }
+        }));
+  }
+
+  private Founding sendFounding(Consumer<HttpRequest.Builder> customizer) throws IOException {
+    return AdminClient.readJson(client.sendRequest(PATH, customizer), Founding.class);
+  }
+
+  private static HttpError describeTimeout(Duration timeout, String cause) {
+    return new HttpError(
+        503,
+        "the founding is not confirmed within the timeout of %d s, and is safe to repeat: %s"
+            .formatted(timeout.toSeconds(), cause));
   }
 }

@@ -117,7 +117,13 @@ public final class TrackerDiscovery implements AutoCloseable {
   }
 
   private void pollMembers() throws IOException {
-    var response = client.sendRequest("/v1/trackers", request -> request.timeout(REQUEST_TIMEOUT));
+    var response =
+        client.sendRequest(
+            "/v1/trackers",
+            request ->
+                request
+                    .timeout(REQUEST_TIMEOUT)
+                    .header(FoundingClient.TIME_HEADER, Long.toString(System.currentTimeMillis())));
     adoptMembers(
         List.of(AdminClient.readJson(response, URI[].class)),
         response.headers().allValues(CONFIRMED_HEADER).contains("true"));

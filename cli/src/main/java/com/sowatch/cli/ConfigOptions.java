@@ -1,10 +1,15 @@
 package com.sowatch.cli;
 
+import com.sowatch.admin.AdminSettings;
+import com.sowatch.admin.TrackerDiscovery;
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.source.runtime.Shutdown;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -41,6 +46,19 @@ public final class ConfigOptions {
 
   public Path getFile() {
     return file;
+  }
+
+  /** Gives {@code receiver} a reader of the file's current {@code trackers.urls}. */
+  public <T extends Record> void offerUrlReader(
+      String role,
+      Class<T> type,
+      Function<T, AdminSettings> trackers,
+      Consumer<TrackerDiscovery.UrlReader> receiver) {
+    // A second read of a pipe would block.
+    if (Files.isRegularFile(file)) {
+      receiver.accept(
+          () -> trackers.apply(ConfigLoader.loadConfig(file, role, type)).shuffleUrls().urls());
+    }
   }
 
   /** Starts the role and runs it until SIGTERM or SIGINT, or only prints its configuration. */

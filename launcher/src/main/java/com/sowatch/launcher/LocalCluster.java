@@ -227,13 +227,14 @@ public final class LocalCluster implements AutoCloseable {
     var client = new FoundingClient(getAdminClient());
     while (true) {
       try {
-        return client.foundCluster(backup, Duration.ofSeconds(1));
+        return client.foundCluster(backup, Duration.ZERO);
       } catch (HttpError e) {
         checkTrackersAlive();
-        if (e.getStatus() != 503 || System.nanoTime() - deadlineNs > 0) {
+        if ((e.getStatus() != 503 && !e.isRetryable()) || System.nanoTime() - deadlineNs > 0) {
           throw e;
         }
       }
+      Thread.sleep(200);
     }
   }
 

@@ -88,6 +88,8 @@ public final class ContentServer implements AutoCloseable {
   private final LogThrottle throttle = new LogThrottle();
 
   /** Only the thread that joins the trackers writes it. */
+  private volatile boolean isContentWritable = true;
+
   private volatile @Nullable RouteMonitor routes;
 
   private volatile @Nullable String joinFailure;
@@ -163,9 +165,9 @@ public final class ContentServer implements AutoCloseable {
         session,
         credential::readValue,
         clock,
-        this::findUnreadiness);
+        this::findUnreadiness,
+        startSynchronizer(admin, serverId));
     health.start();
-    startSynchronizer(admin, serverId);
     startTasks(admin);
     resources.<AutoCloseable>push(Thread.startVirtualThread(() -> joinTrackers(admin))::interrupt);
     LOGGER.info("Serving {} on {}", config.contentDirectory(), getAddress());
@@ -261,7 +263,7 @@ public final class ContentServer implements AutoCloseable {
     return SourceIdentity.derive(seed.getSeed());
   }
 
-  private void startSynchronizer(AdminClient admin, long serverId) throws IOException {
+  private TitleSynchronizer startSynchronizer(AdminClient admin, long serverId) throws IOException {
     var settings =
         new TitleSynchronizer.Settings(
             config.compileCopiedTitles(),
@@ -274,7 +276,7 @@ public final class ContentServer implements AutoCloseable {
             content::findUndamagedVersion,
             content::isScanned,
             OriginDownload.Settings.load(config.originSigning(), config.originTrustFile()));
-    resources.push(
+    return resources.push(
         new TitleSynchronizer(
             catalogue, admin, new TitleCopier(config.contentDirectory()), settings));
   }
@@ -314,6 +316,10 @@ public final class ContentServer implements AutoCloseable {
     }
     if (!content.isReadable()) {
       return "content_directory " + config.contentDirectory() + " cannot be read";
+    }
+    if (!config.copiedTitles().isEmpty() && !isContentWritable) {
+      return "copied_titles is set, but content_directory %s cannot be written; under systemd, add it to ReadWritePaths"
+          .formatted(config.contentDirectory());
     }
     RouteMonitor monitor = routes;
     if (monitor != null
@@ -411,6 +417,10 @@ public final class ContentServer implements AutoCloseable {
             reportState();
           }
         });
+    startTask(
+        "check write access",
+        Duration.ofSeconds(1),
+        () -> isContentWritable = Files.isWritable(config.contentDirectory()));
     startTask("repair block hashes", Duration.ofMillis(250), content::repairTrees);
     startTask("delete unused block hashes", Duration.ofSeconds(15), content::deleteUnusedTrees);
     startTask(

@@ -6,6 +6,7 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.server.catalogue.TitleSynchronizer;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.http.UploadStatistics;
@@ -34,7 +35,8 @@ final class HealthRoutes {
       TrackerSession session,
       Supplier<Credential> credential,
       TrackerClock clock,
-      Supplier<@Nullable String> problems)
+      Supplier<@Nullable String> problems,
+      TitleSynchronizer synchronizer)
       throws IOException {
     var routes = new HealthRoutes();
     routes.metrics.addCertificate("web", config.webTls());
@@ -53,6 +55,10 @@ final class HealthRoutes {
         "credential_expiry_timestamp_seconds",
         "The Unix time at which trackers stop accepting the server's credential.",
         () -> credential.get().token().getExpiry().getEpochSecond());
+    routes.metrics.addGauge(
+        "failed_titles",
+        "Titles whose latest copy or deletion has failed.",
+        synchronizer::countFailedTitles);
     routes.metrics.addClockOffset(clock);
     routes.addUploadCounters(admission);
     FollowerHealth.addGauge(routes.metrics, catalogue);

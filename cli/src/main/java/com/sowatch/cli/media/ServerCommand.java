@@ -1,12 +1,9 @@
 package com.sowatch.cli.media;
 
 import com.sowatch.cli.ConfigOptions;
-import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.server.ContentServer;
 import com.sowatch.server.ServerConfig;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,15 +20,8 @@ public final class ServerCommand implements Callable<Integer> {
 
   private ContentServer startServer(ServerConfig serverConfig) throws IOException {
     ContentServer server = ContentServer.start(serverConfig);
-    Path file = config.getFile();
-    // A second read of a pipe would block.
-    if (Files.isRegularFile(file)) {
-      server.setTrackerUrlReader(() ->
-          ConfigLoader.loadConfig(file, ServerConfig.ROLE, ServerConfig.class)
-              .trackers()
-              .shuffleUrls()
-              .urls());
-    }
+    config.offerUrlReader(
+        ServerConfig.ROLE, ServerConfig.class, ServerConfig::trackers, server::setTrackerUrlReader);
     return server;
   }
 }

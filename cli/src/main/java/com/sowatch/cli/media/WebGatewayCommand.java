@@ -3,6 +3,7 @@ package com.sowatch.cli.media;
 import com.sowatch.cli.ConfigOptions;
 import com.sowatch.server.web.WebGateway;
 import com.sowatch.server.web.WebGatewayConfig;
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,6 +17,16 @@ public final class WebGatewayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    return config.runRole(WebGatewayConfig.ROLE, WebGatewayConfig.class, WebGateway::start);
+    return config.runRole(WebGatewayConfig.ROLE, WebGatewayConfig.class, this::startGateway);
+  }
+
+  private WebGateway startGateway(WebGatewayConfig gatewayConfig) throws IOException {
+    WebGateway gateway = WebGateway.start(gatewayConfig);
+    config.offerUrlReader(
+        WebGatewayConfig.ROLE,
+        WebGatewayConfig.class,
+        WebGatewayConfig::trackers,
+        gateway::setTrackerUrlReader);
+    return gateway;
   }
 }

@@ -42,7 +42,9 @@ public final class ClusterInitCommand implements Callable<Integer> {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      description = "How long to wait for every seed to answer. Default: 60.")
+      description =
+          "When to give up, unless a tracker is restoring the backup; 0 for one attempt. Default:"
+              + " 60.")
   int timeoutSeconds = 60;
 
   @Mixin final AdminOptions admin = new AdminOptions();

@@ -2,6 +2,7 @@ package com.sowatch.cli.tracker;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.ClusterStatus;
+import com.sowatch.admin.Deadline;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.tracker.admin.ClusterRoutes;
@@ -12,7 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -114,11 +115,11 @@ public final class NodeCommand {
   static void awaitChange(
       AdminClient client, int nodeId, TrackerNode.State state, int timeoutSeconds)
       throws IOException, InterruptedException {
-    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+    var deadline = Deadline.after(Duration.ofSeconds(timeoutSeconds));
+    ClusterStatus status = client.getStatus();
     int completeCount = 0;
     int pollCount = 0;
     while (true) {
-      ClusterStatus status = client.getStatus();
       if (state == TrackerNode.State.REMOVING && isComplete(status, nodeId, state)) {
         // A tracker that is behind may never have heard of the node. This one is then current.
         var _ = client.getJson(WriteGuard.BASE_PATH, Long.class);
@@ -132,7 +133,11 @@ public final class NodeCommand {
       if (completeCount >= (isConclusive ? 1 : CONFIRMATION_COUNT)) {
         return;
       }
-      if (completeCount == 0 && System.nanoTime() - deadlineNs > 0) {
+      // Each status makes the trackers check their copies.
+      Thread.sleep(POLL_INTERVAL.multipliedBy(Math.clamp(++pollCount / 10, 1, 6)));
+      try {
+        status = completeCount > 0 ? client.getStatus() : deadline.runRequest(client::getStatus);
+      } catch (TimeoutException _) {
         throw new IOException(
             "node %d is still changing after %d s; see `sowatch status`%s"
                 .formatted(
@@ -142,8 +147,6 @@ public final class NodeCommand {
                         .map(text -> "\n" + text)
                         .collect(Collectors.joining())));
       }
-      // Each status makes the trackers check their copies.
-      Thread.sleep(POLL_INTERVAL.multipliedBy(Math.clamp(++pollCount / 10, 1, 6)));
     }
   }
 

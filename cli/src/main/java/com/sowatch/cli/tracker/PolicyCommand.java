@@ -62,21 +62,21 @@ public final class PolicyCommand {
       name = "drain-server",
       aliases = "block-peer",
       description = "Stop assigning a server or a peer. Its viewers move at their next exchange.")
-  void excludeSource(
+  int excludeSource(
       @Parameters(paramLabel = "ID", description = "The id in its credential.") long sourceId,
       @Option(names = "--force", description = "Accept an id that no tracker knows at present.")
           boolean isForced,
       @Mixin LeverOptions options)
       throws IOException {
-    sendChange("excluded-sources/" + sourceId + (isForced ? "?force=true" : ""), options);
+    return sendChange("excluded-sources/" + sourceId + (isForced ? "?force=true" : ""), options);
   }
 
   @Command(name = "drain-cluster", description = "Stop assigning the servers in one PID.")
-  void drainGroup(
+  int drainGroup(
       @Parameters(paramLabel = "PID", description = "A PID of the network map.") String name,
       @Mixin LeverOptions options)
       throws IOException {
-    changeSet("drained-groups", name, options);
+    return changeSet("drained-groups", name, options);
   }
 
   @Command(
@@ -96,13 +96,14 @@ public final class PolicyCommand {
       @Mixin LeverOptions options)
       throws IOException, InterruptedException {
     Arguments.checkRange("--wait", waitSeconds, 0, Integer.MAX_VALUE);
-    if (options.isUndo) {
-      changeSet("withdrawn-titles", name, options);
-      return;
-    }
     try (AdminClient client = options.admin.createClient()) {
       String path = "/v1/policy/withdrawn-titles/" + AdminClient.encodeText(name);
-      ObjectNode policy = client.sendJson("PUT", path, Map.of(), ObjectNode.class);
+      ObjectNode policy =
+          client.sendJson(options.isUndo ? "DELETE" : "PUT", path, Map.of(), ObjectNode.class);
+      if (options.isUndo) {
+        printPolicy(policy, options.output);
+        return;
+      }
       List<UnconfirmedFollower> followers;
       try {
         followers =
@@ -125,7 +126,7 @@ public final class PolicyCommand {
   @Command(
       name = "peers",
       description = "Turn peer traffic on or off: all of it, or that of one title or ISP.")
-  void switchPeers(
+  int switchPeers(
       @Parameters(paramLabel = "on|off") String state,
       @ArgGroup @Nullable PeerScope scope,
       @Mixin AdminOptions admin,
@@ -135,40 +136,32 @@ public final class PolicyCommand {
       throw new IllegalArgumentException("the state is \"" + state + "\"; expected on or off");
     }
     boolean isEnabled = state.equals("on");
-    try (AdminClient client = admin.createClient()) {
-      printPolicy(
-          scope == null
-              ? client.sendJson(
-                  "PUT", "/v1/policy/peers", Map.of("is_enabled", isEnabled), JsonNode.class)
-              : client.sendJson(
-                  isEnabled ? "DELETE" : "PUT", scope.formatPath(), Map.of(), JsonNode.class),
-          output);
-    }
+    return scope == null
+        ? writePolicy("PUT", "/v1/policy/peers", Map.of("is_enabled", isEnabled), admin, output)
+        : writePolicy(isEnabled ? "DELETE" : "PUT", scope.formatPath(), Map.of(), admin, output);
   }
 
   @Command(name = "rollout", description = "Enable peers for a stable share of the viewers.")
-  void setRollout(
+  int setRollout(
       @Parameters(paramLabel = "PERCENT", description = "0 to 100. The others use no peer.")
           int percent,
       @Mixin AdminOptions admin,
       @Mixin OutputOptions output)
       throws IOException {
-    try (AdminClient client = admin.createClient()) {
-      var request = new PolicyRoutes.RolloutRequest(percent);
-      printPolicy(client.sendJson("PUT", "/v1/policy/rollout", request, JsonNode.class), output);
-    }
+    var request = new PolicyRoutes.RolloutRequest(percent);
+    return writePolicy("PUT", "/v1/policy/rollout", request, admin, output);
   }
 
   @Command(name = "disable-peers", description = "The same as `peers off --isp ISP`.")
-  void disablePeers(
+  int disablePeers(
       @Parameters(paramLabel = "ISP", description = "An ISP of the network map.") String name,
       @Mixin LeverOptions options)
       throws IOException {
-    changeSet("server-only-isps", name, options);
+    return changeSet("server-only-isps", name, options);
   }
 
   @Command(name = "server-price", description = "Set what a server costs beyond its map cost.")
-  void setServerPrice(
+  int setServerPrice(
       @Parameters(
               paramLabel = "PRICE",
               description = "0 to 1000 times the median cost between ISPs.")
@@ -176,15 +169,12 @@ public final class PolicyCommand {
       @Mixin AdminOptions admin,
       @Mixin OutputOptions output)
       throws IOException {
-    try (AdminClient client = admin.createClient()) {
-      var request = new PolicyRoutes.PriceRequest(price);
-      printPolicy(
-          client.sendJson("PUT", "/v1/policy/server-price", request, JsonNode.class), output);
-    }
+    var request = new PolicyRoutes.PriceRequest(price);
+    return writePolicy("PUT", "/v1/policy/server-price", request, admin, output);
   }
 
   @Command(name = "copy-budget", description = "Let peers copy rare pieces inside their ISPs.")
-  void setCopyBudget(
+  int setCopyBudget(
       @Parameters(
               paramLabel = "PERCENT",
               description = "Of the bytes that viewers fetch; 0 is off.")
@@ -192,18 +182,19 @@ public final class PolicyCommand {
       @Mixin LeverOptions options)
       throws IOException {
     int value = selectValue("PERCENT", percent, 0, options);
-    putSetting("copy-budget", Map.of("copy_budget_percent", value), options);
+    return putSetting("copy-budget", Map.of("copy_budget_percent", value), options);
   }
 
   @Command(name = "traversal", description = "Set how peers behind NAT are treated.")
-  void setTraversal(
+  int setTraversal(
       @Parameters(
               paramLabel = "MODE",
               description = "on; off, for open peers only; or blind, to rank without reachability.")
           String mode,
       @Mixin LeverOptions options)
       throws IOException {
-    putSetting("traversal", Map.of("traversal", selectValue("MODE", mode, "on", options)), options);
+    return putSetting(
+        "traversal", Map.of("traversal", selectValue("MODE", mode, "on", options)), options);
   }
 
   /** Trackers keep no earlier value of a setting, so an undo restores its default. */
@@ -216,25 +207,27 @@ public final class PolicyCommand {
     return options.isUndo ? defaultValue : value;
   }
 
-  private static void putSetting(String name, Object body, LeverOptions options)
-      throws IOException {
-    try (AdminClient client = options.admin.createClient()) {
-      printPolicy(
-          client.sendJson("PUT", "/v1/policy/" + name, body, JsonNode.class), options.output);
-    }
+  private static int putSetting(String name, Object body, LeverOptions options) throws IOException {
+    return writePolicy("PUT", "/v1/policy/" + name, body, options.admin, options.output);
   }
 
-  private static void changeSet(String setName, String element, LeverOptions options)
+  private static int changeSet(String setName, String element, LeverOptions options)
       throws IOException {
-    sendChange(setName + "/" + AdminClient.encodeText(element), options);
+    return sendChange(setName + "/" + AdminClient.encodeText(element), options);
   }
 
-  private static void sendChange(String route, LeverOptions options) throws IOException {
-    try (AdminClient client = options.admin.createClient()) {
-      String path = "/v1/policy/" + route;
-      printPolicy(
-          client.sendJson(options.isUndo ? "DELETE" : "PUT", path, Map.of(), JsonNode.class),
-          options.output);
+  private static int sendChange(String route, LeverOptions options) throws IOException {
+    String method = options.isUndo ? "DELETE" : "PUT";
+    return writePolicy(method, "/v1/policy/" + route, Map.of(), options.admin, options.output);
+  }
+
+  /** Returns the exit status. */
+  private static int writePolicy(
+      String method, String path, Object body, AdminOptions admin, OutputOptions output)
+      throws IOException {
+    try (AdminClient client = admin.createClient()) {
+      printPolicy(client.sendJson(method, path, body, JsonNode.class), output);
+      return PolicyRelay.deliverPolicy(client, output);
     }
   }
 

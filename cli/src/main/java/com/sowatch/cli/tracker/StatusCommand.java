@@ -22,10 +22,9 @@ import picocli.CommandLine.Option;
     name = "status",
     description = {
       "Show trackers, shards, servers and hot titles.",
-      "Exits with 3 if a replica is not ready, if the control group cannot commit, if servers are"
-          + " down and a title has no other, if all origins of a title are faulty, if a"
-          + " manifest is missing, or if"
-          + " the catalogue has diverged."
+      "Exits with 3 if a replica is not ready or missing, if the control group cannot commit, if"
+          + " the trackers' clocks differ, if a title has lost all its servers or origins, if a"
+          + " manifest is missing, or if the catalogue has diverged."
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final int NOT_READY_STATUS = 3;

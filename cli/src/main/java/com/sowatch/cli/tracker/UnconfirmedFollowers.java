@@ -2,11 +2,13 @@ package com.sowatch.cli.tracker;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueStatus.UnconfirmedFollower;
+import com.sowatch.admin.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 
 /** The servers and account services that may not enforce a withdrawal or a revocation. */
 final class UnconfirmedFollowers {
@@ -29,15 +31,19 @@ final class UnconfirmedFollowers {
 
   private static List<UnconfirmedFollower> pollFollowers(
       AdminClient client, String query, Duration timeout) throws IOException, InterruptedException {
-    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    var deadline = Deadline.after(timeout);
     String path = "/v1/catalogue/unconfirmed?" + query;
-    while (true) {
-      var followers = List.of(client.getJson(path, UnconfirmedFollower[].class));
-      if (followers.isEmpty() || System.nanoTime() - deadlineNs >= 0) {
-        return followers;
-      }
+    var followers = List.of(client.getJson(path, UnconfirmedFollower[].class));
+    while (!followers.isEmpty() && !deadline.hasPassed()) {
       Thread.sleep(POLL_INTERVAL);
+      try {
+        followers =
+            List.of(deadline.runRequest(() -> client.getJson(path, UnconfirmedFollower[].class)));
+      } catch (TimeoutException _) {
+        break;
+      }
     }
+    return followers;
   }
 
   static String describeFollower(UnconfirmedFollower follower) {

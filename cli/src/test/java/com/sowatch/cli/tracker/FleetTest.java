@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.core.ShardPolicy;
 import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.io.Json;
 import com.sowatch.server.ContentServer;
@@ -112,7 +113,57 @@ class FleetTest {
                 .endsWith("rack"));
 
     single.runner.runCommand("policy", "drain-server", 1);
+    assertThat(single.runner.tryCommand("status").output())
+        .contains("DEGRADED", "0 down, 1 drained");
+    single.runner.runCommand("title", "delete", "film");
     assertThat(single.runner.runCommand("status")).contains("0 down, 1 drained");
+  }
+
+  @Test
+  void titleWhoseFileIsLostDegradesTheStatusAlsoAfterARestore() throws Exception {
+    Path video = Files.write(directory.resolve("film"), new byte[1_000]);
+    Path content = directory.resolve("content");
+    single.runner.runCommand("publish", video, "--bitrate=1", "--content-directory", content);
+    ContentServer server = resources.push(new SingleTrackerRoles(single).startServer());
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() ->
+            readControlTable().contains("served-titles/")
+                && readControlTable().contains("servers/1"));
+
+    Files.delete(content.resolve(single.client.getTitle("film").title().id() + ".title"));
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(single.runner.tryCommand("status").output())
+                .contains("DEGRADED", "1 live, 0 down"));
+
+    Path backup = directory.resolve("backup.zip");
+    single.runner.runCommand("backup", backup);
+    server.close();
+    single.restoreBackup(backup);
+    assertThat(single.runner.tryCommand("status").output()).contains("DEGRADED", "0 live, 1 down");
+  }
+
+  @Test
+  void renamedIspAndPidKeepTheirPolicy() throws Exception {
+    Path map = Files.writeString(directory.resolve("network.json"), NETWORK_MAP);
+    Path costs = Files.writeString(directory.resolve("costs.json"), COST_MAP);
+    single.runner.runCommand("map", "push", map, costs);
+    single.runner.runCommand("policy", "peers", "off", "--isp", "isp");
+    single.runner.runCommand("policy", "drain-cluster", "isp:city:rack");
+
+    Files.writeString(map, NETWORK_MAP.replace("isp:", "renamed:"));
+    Files.writeString(costs, COST_MAP.replace("isp:", "renamed:"));
+    single.runner.runCommand("map", "push", map, costs, "--yes");
+
+    ShardPolicy policy = single.client.getJson("/v1/policy", ShardPolicy.class);
+    assertThat(policy.serverOnlyIsps()).containsExactlyInAnyOrder("isp", "renamed");
+    assertThat(policy.drainedGroupNames())
+        .containsExactlyInAnyOrder("isp:city:rack", "renamed:city:rack");
+    assertThat(single.runner.runCommand("status"))
+        .contains("the policy names [isp]", "the policy names [isp:city:rack]");
   }
 
   @Test

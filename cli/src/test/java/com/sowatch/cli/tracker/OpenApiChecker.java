@@ -107,7 +107,8 @@ final class OpenApiChecker {
           .header(AdminClient.BASE_REVISION_HEADER, new String(base, UTF_8));
     } else if (!words[0].equals("GET")
         && !operation.has("x-access")
-        && !path.equals("/v1/exchange")) {
+        && !path.equals("/v1/exchange")
+        && !path.equals("/v1/policy/relayed")) { // Its body has the revision that orders it.
       problems.add(request + ": an operator's write has no headers");
     }
     HttpResponse<byte[]> response =

@@ -366,6 +366,9 @@ class OpenApiTest {
     callRoute("PUT /v1/policy/copy-budget", "{'copy_budget_percent':0}");
     callRoute("PUT /v1/policy/peers", "{'is_enabled':true}");
     callRoute("PUT /v1/policy/rollout", "{'rollout_percent':100}");
+    byte[] unconfirmed = callRoute("GET /v1/policy/unconfirmed", "");
+    callRoute(
+        "PUT /v1/policy/relayed", Json.MAPPER.readTree(unconfirmed).path("version").toString());
     for (String method : List.of("PUT", "DELETE")) {
       for (String lever :
           List.of(

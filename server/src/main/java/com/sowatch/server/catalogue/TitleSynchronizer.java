@@ -120,6 +120,19 @@ public final class TitleSynchronizer implements AutoCloseable {
     }
   }
 
+  /** Returns the number of titles whose copy or deletion has failed, and is still due. */
+  public long countFailedTitles() {
+    return backoffs.keySet().stream().filter(this::isOutstanding).count();
+  }
+
+  private boolean isOutstanding(int titleId) {
+    TitleRecord record = findRecord(titleId);
+    FileVersion file = settings.fileVersions.apply(titleId);
+    return record != null && record.state() == TitleRecord.State.DELETED
+        ? file != null
+        : isSelected(record) && !isComplete(record, file);
+  }
+
   @Override
   public void close() {
     executor.shutdownNow();

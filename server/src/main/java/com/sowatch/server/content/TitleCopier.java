@@ -38,6 +38,12 @@ public final class TitleCopier {
     byte[] fetchPiece(int piece) throws IOException, InterruptedException;
   }
 
+  /** Runs before each write to a file that will end at {@code endOffset}. */
+  @FunctionalInterface
+  private interface SpaceCheck {
+    void checkSpace(Path path, FileChannel file, long endOffset) throws IOException;
+  }
+
   private final Path directory;
 
   private final LongSupplier usableBytes;
@@ -74,7 +80,8 @@ public final class TitleCopier {
   /**
    * Creates the title's file, keeping the intact pieces of an interrupted copy. A file with other
    * content is renamed. It does nothing while another server that shares the directory is copying
-   * the title. A copy with {@code damagedStamp} is replaced.
+   * the title. A copy with {@code damagedStamp} is replaced, or repaired in place if a second one
+   * does not fit.
    */
   public void copyTitle(
       int titleId, Manifest manifest, @Nullable FileStamp damagedStamp, PieceFetcher fetcher)
@@ -89,7 +96,12 @@ public final class TitleCopier {
         Files.deleteIfExists(partialPath);
         return;
       }
-      completeFile(partialPath, manifest, fetcher, lock);
+      if (damagedStamp != null && !hasSpaceForCopy(manifest) && target.isRepairable()) {
+        Files.deleteIfExists(partialPath);
+        completeFile(target.path(), manifest, fetcher, lock, this::checkRepairSpace);
+        return;
+      }
+      completeFile(partialPath, manifest, fetcher, lock, this::checkFreeSpace);
       TitlePath.Match match = target.classifyForRepair();
       lock.renewLock();
       target.replaceFile(partialPath, match);
@@ -154,25 +166,43 @@ public final class TitleCopier {
   }
 
   private void completeFile(
-      Path partialPath, Manifest manifest, PieceFetcher fetcher, CopyLock lock)
+      Path path, Manifest manifest, PieceFetcher fetcher, CopyLock lock, SpaceCheck spaceCheck)
       throws IOException, InterruptedException {
-    long offset = TitleFile.getContentOffset(Manifest.Layout.parseHeader(manifest.getEncoding()));
+    long offset = getContentOffset(manifest);
     long endOffset = offset + manifest.getByteCount();
-    try (FileChannel file = FileChannel.open(partialPath, CREATE, READ, WRITE)) {
+    try (FileChannel file = FileChannel.open(path, CREATE, READ, WRITE)) {
       long storedBytes = file.size();
       for (int piece = 0; piece < manifest.getPieceCount(); piece++) {
         int length = manifest.getPieceLength(piece);
         if (offset + length > storedBytes
             || !manifest.matchesPiece(
                 piece, FileIo.readFully(file, offset, ByteBuffer.allocate(length)))) {
-          checkFreeSpace(partialPath, file, endOffset);
+          spaceCheck.checkSpace(path, file, endOffset);
           FileIo.writeFully(file, offset, ByteBuffer.wrap(fetchPiece(fetcher, piece, lock)));
         }
         offset += length;
         lock.renewLock();
       }
       file.truncate(endOffset);
-      TitleFile.sealFile(partialPath, file, manifest);
+      TitleFile.sealFile(path, file, manifest);
+    }
+  }
+
+  private static long getContentOffset(Manifest manifest) {
+    return TitleFile.getContentOffset(Manifest.Layout.parseHeader(manifest.getEncoding()));
+  }
+
+  private boolean hasSpaceForCopy(Manifest manifest) {
+    return usableBytes.getAsLong()
+        >= getContentOffset(manifest) + manifest.getByteCount() + MIN_FREE_BYTES;
+  }
+
+  /** Only a truncated file grows. */
+  private void checkRepairSpace(Path path, FileChannel file, long endOffset) throws IOException {
+    long missingBytes = endOffset - file.size();
+    if (missingBytes > 0 && usableBytes.getAsLong() < missingBytes + MIN_FREE_BYTES) {
+      throw new IOException(
+          "the repair of " + path + " needs " + (missingBytes + MIN_FREE_BYTES) + " bytes free");
     }
   }
 

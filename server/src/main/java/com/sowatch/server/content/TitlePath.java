@@ -93,6 +93,12 @@ record TitlePath(Path path, String digest, long byteCount, int pieceBytes) {
     }
   }
 
+  /** Returns whether the file is a damaged copy, and no link to a file elsewhere. */
+  boolean isRepairable() throws IOException {
+    return Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
+        && classifyForRepair() == Match.COPY;
+  }
+
   /** Returns whether the file has a readable, expected manifest, and not {@code damagedStamp}. */
   boolean isUsable(@Nullable FileStamp damagedStamp) throws IOException {
     try {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,7 @@ final class TrackerTable implements AutoCloseable {
   private final AdminClient admin;
   private final LogThrottle throttle = new LogThrottle();
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
+  private final AtomicLong responseCount = new AtomicLong();
   private volatile Map<Endpoint, InetSocketAddress> addressesByEndpoint = Map.of();
 
   TrackerTable(AdminClient admin) {
@@ -33,6 +35,10 @@ final class TrackerTable implements AutoCloseable {
   /** Returns true before the first directory, and while the trackers refuse the credential. */
   boolean isEmpty() {
     return addressesByEndpoint.isEmpty();
+  }
+
+  long getResponseCount() {
+    return responseCount.get();
   }
 
   @Nullable InetSocketAddress findAddress(Endpoint tracker) {
@@ -49,6 +55,7 @@ final class TrackerTable implements AutoCloseable {
       while (true) {
         try {
           addressesByEndpoint = indexDirectory(admin.getDirectory());
+          responseCount.incrementAndGet();
         } catch (IOException e) {
           if (HttpError.findStatus(e) == 401) {
             addressesByEndpoint = Map.of();

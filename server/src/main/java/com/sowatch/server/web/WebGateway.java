@@ -65,6 +65,8 @@ public final class WebGateway implements AutoCloseable {
   private final @Nullable SslContext tlsContext;
   private final TcpListener listener;
   private final HttpService health;
+  private final TrackerDiscovery discovery;
+  private final TrackerContact contact;
 
   private WebGateway(WebGatewayConfig config, CloseStack resources) throws IOException {
     this.config = config;
@@ -77,8 +79,14 @@ public final class WebGateway implements AutoCloseable {
         resources.push(
             new AdminClient(
                 config.trackers().shuffleUrls(), () -> credential.readValue().toText()));
-    var discovery = resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
+    discovery = resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
     var trackers = resources.push(new TrackerTable(admin));
+    contact =
+        new TrackerContact(
+            () ->
+                trackers.getResponseCount()
+                    + metrics.datagrams.getCount(GatewayMetrics.Outcome.TO_BROWSER),
+            MonotonicClock::readMs);
     admission = new Admission(config, trackers, startStun(threads.getEventLoops().next()));
     for (EventExecutor loop : threads.getEventLoops()) {
       var relay =
@@ -89,7 +97,14 @@ public final class WebGateway implements AutoCloseable {
     var _ =
         resources
             .push(Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory()))
-            .scheduleWithFixedDelay(this::reloadCredential, 1, 1, TimeUnit.SECONDS);
+            .scheduleWithFixedDelay(
+                () -> {
+                  reloadCredential();
+                  contact.sampleResponses();
+                },
+                1,
+                1,
+                TimeUnit.SECONDS);
     listener =
         resources.push(
             new TcpListener(threads.getEventLoops(), config.listenAddress().toSocketAddress()));
@@ -97,7 +112,7 @@ public final class WebGateway implements AutoCloseable {
         resources.push(
             new HttpService(
                 config.healthAddress().toSocketAddress(), config.healthTls(), _ -> null));
-    addHealthRoutes(discovery);
+    addHealthRoutes();
     health.start();
     listener.startAccepting(this::scheduleHandshake);
     LOGGER.info("Relaying browsers' datagrams at {}", getUri());
@@ -105,6 +120,12 @@ public final class WebGateway implements AutoCloseable {
 
   public static WebGateway start(WebGatewayConfig config) throws IOException {
     return CloseStack.createOrClose(resources -> new WebGateway(config, resources));
+  }
+
+  /** See {@link TrackerDiscovery#setUrlReader}. */
+  public void setTrackerUrlReader(TrackerDiscovery.UrlReader reader) {
+    // A gateway follows no catalogue, so a leftover tracker looks like a current one.
+    discovery.setUrlReader(reader, () -> false);
   }
 
   public URI getUri() {
@@ -196,7 +217,7 @@ public final class WebGateway implements AutoCloseable {
     channel.config().setAutoRead(true);
   }
 
-  private void addHealthRoutes(TrackerDiscovery discovery) throws IOException {
+  private void addHealthRoutes() throws IOException {
     ProcessMetrics process = metrics.process;
     process.addCertificate("web", config.tls());
     process.addCertificate("health", config.healthTls());
@@ -222,6 +243,9 @@ public final class WebGateway implements AutoCloseable {
           if (refusal != null) {
             throw new HttpError(
                 503, "connections are refused: " + refusal.name().toLowerCase(Locale.ROOT));
+          }
+          if (contact.isLost()) {
+            throw new HttpError(503, "no tracker answers, at trackers.urls or by datagram");
           }
           call.sendJson(Map.of("status", "ready"));
         });

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.source.storage.FileStamp;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -34,6 +35,34 @@ class TitleCopierTest {
 
   private final Manifest manifest = createManifest();
   @TempDir private Path directory;
+
+  @Test
+  void damagedFileIsRepairedInPlaceOnAFullDiskAndOutlastsAFailedRepair() throws Exception {
+    new TitleCopier(directory).copyTitle(7, manifest, PIECES::get);
+    Path path = directory.resolve("7.title");
+    byte[] damaged = Files.readAllBytes(path);
+    damaged[damaged.length - 1] ^= 1;
+    Files.write(path, damaged);
+    FileStamp stamp = FileStamp.readStamp(path);
+    var copier = new TitleCopier(directory, () -> 0);
+
+    assertThatThrownBy(() ->
+            copier.copyTitle(
+                7,
+                manifest,
+                stamp,
+                _ -> {
+                  throw new IOException("the server is gone");
+                }))
+        .hasMessage("the server is gone");
+    assertThat(path).hasBinaryContent(damaged);
+    copier.copyTitle(7, manifest, stamp, PIECES::get);
+
+    TitleFile file = TitleFile.readHeader(path);
+    assertThat(file.isSealed()).isTrue();
+    assertThat(file.computeManifest().getDigest()).isEqualTo(manifest.getDigest());
+    assertThat(directory.toFile().list()).containsExactly("7.title");
+  }
 
   @Test
   void interruptedCopyKeepsOnlyItsIntactPieces() throws Exception {

@@ -5,6 +5,7 @@ import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 import com.sowatch.admin.CatalogueStatus;
 import com.sowatch.admin.ClusterStatus;
 import com.sowatch.admin.FleetStatus;
+import com.sowatch.admin.FoundingClient;
 import com.sowatch.admin.TrackerDiscovery;
 import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.core.routing.TitleSplit;
@@ -134,6 +135,12 @@ public final class ClusterRoutes {
   }
 
   private List<URI> listMemberUrls(HttpCall call) {
+    String timeText = call.findRequestHeader(FoundingClient.TIME_HEADER);
+    if (timeText != null) {
+      control.recordWitnessClock(
+          call.getRemoteAddress().getAddress(),
+          Routes.parseNumber(FoundingClient.TIME_HEADER, timeText, 0, Long.MAX_VALUE / 2));
+    }
     // First, so that the layout is at least as new as the confirmation.
     call.setResponseHeader(
         TrackerDiscovery.CONFIRMED_HEADER,
@@ -179,6 +186,14 @@ public final class ClusterRoutes {
     if (!canCommit) {
       allWarnings.add("the control group commits nothing, so admin writes are refused");
     }
+    List<String> underReplicatedIds = layout.listUnderReplicatedGroupIds();
+    if (!underReplicatedIds.isEmpty()) {
+      allWarnings.add(
+          "groups that lack replicas: %d, such as %s; add trackers with new node ids"
+              .formatted(underReplicatedIds.size(), underReplicatedIds.getLast()));
+    }
+    allWarnings.addAll(control.describeRetiredNodes());
+    allWarnings.addAll(fleet.describeMissingPolicyNames());
     boolean areTrackersReady = canCommit && view.isReady() && !originSummary.isCopying();
     CatalogueStatus catalogue = followers.getStatus();
     return new ClusterStatus(
@@ -187,6 +202,8 @@ public final class ClusterRoutes {
         control.getRoutingVersion(),
         areTrackersReady
             && !servers.isDegraded()
+            && underReplicatedIds.isEmpty()
+            && control.findClockDisagreement().isEmpty()
             && otherIds.isEmpty()
             && originSummary.isReady()
             && catalogue.divergedTitleCount() == 0,

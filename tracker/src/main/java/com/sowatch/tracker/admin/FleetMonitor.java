@@ -11,6 +11,7 @@ import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.NodeRpc;
 import com.sowatch.tracker.control.RepeatingTask;
+import com.sowatch.tracker.map.PolicyNames;
 import com.sowatch.tracker.shard.DataPlane;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,6 +57,7 @@ public final class FleetMonitor implements AutoCloseable {
   private final DataPlane dataPlane;
   private final Supplier<Topology> topologies;
   private final ServerRegistry registry;
+  private final ServedTitles servedTitles;
   private final Catalogue catalogue;
   private final Object statusLock = new Object();
   private final LedShardCache<Sample> localSample;
@@ -89,6 +91,7 @@ public final class FleetMonitor implements AutoCloseable {
     this.control = control;
     this.dataPlane = dataPlane;
     registry = new ServerRegistry(control.getStore());
+    servedTitles = new ServedTitles(control.getStore());
     catalogue = new Catalogue(control.getStore());
     localSample =
         new LedShardCache<>(
@@ -126,6 +129,10 @@ public final class FleetMonitor implements AutoCloseable {
     }
   }
 
+  List<String> describeMissingPolicyNames() {
+    return PolicyNames.describeMissingNames(control.getPolicy().getValue(), topologies.get());
+  }
+
   /** Returns whether a viewer, peer or server with that id is known to any tracker that answers. */
   boolean isKnownSource(long id) throws InterruptedException {
     return !registry.readEntries(serverId -> serverId == id).isEmpty()
@@ -148,6 +155,9 @@ public final class FleetMonitor implements AutoCloseable {
                   .limit(RECORDED_SAMPLE_COUNT)
                   .toList());
       if (sample.shardCount > 0) {
+        BitSet servedIds = catalogue.findAvailableIds();
+        servedIds.and(BitSet.valueOf(sample.servedTitleBitmap));
+        servedTitles.recordIds(servedIds);
         registry.recordServers(sample.servers, Instant.now());
       }
     }
@@ -220,7 +230,8 @@ public final class FleetMonitor implements AutoCloseable {
             .toList(),
         servers,
         false,
-        Math.max(0, control.getLayout().getValue().getShards().size() - sample.shardCount));
+        Math.max(0, control.getLayout().getValue().getShards().size() - sample.shardCount),
+        !unservedIds.isEmpty() && unservedIds.intersects(servedTitles.readIds()));
   }
 
   /** The map may have changed since the server was last live. */

@@ -39,6 +39,7 @@ public final class PolicyRoutes {
 
   private static final String SUBJECT_PREFIX = "policy/";
 
+  private final ControlPlane control;
   private final MapService maps;
   private final ControlStore store;
   private final Setting<ShardPolicy> policy;
@@ -97,6 +98,7 @@ public final class PolicyRoutes {
   }
 
   public PolicyRoutes(ControlPlane control, MapService maps, FleetMonitor fleet) {
+    this.control = control;
     this.fleet = fleet;
     this.maps = maps;
     policy = control.getPolicy();
@@ -105,6 +107,7 @@ public final class PolicyRoutes {
   }
 
   public void addRoutes(HttpService http) {
+    PolicyDelivery.addRoutes(http, control);
     Routes.addReadRoute(
         http, "/v1/policy", Access.OPERATOR, store, _ -> describePolicy(policy.getValue()));
     addValueRoute(

@@ -108,6 +108,10 @@ final class TrackerMetrics {
     addGauge(
         "control_revision", "The revision of the control table's copy.", report.controlRevision());
     addGauge(
+        "control_is_current",
+        "1 while that copy follows the control leader.",
+        control.getStore().isFollowingLeader() ? 1 : 0);
+    addGauge(
         "split_titles",
         "Titles that are spread over several shards.",
         control.getLayout().hasValue() ? control.getLayout().getValue().splits().size() : 0);

@@ -1,6 +1,11 @@
 package com.sowatch.tracker.control;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.sowatch.source.runtime.MonotonicClock;
+import java.net.InetAddress;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,7 +25,16 @@ final class ClockProbe {
   private static final NodeRpc.Method<Boolean, Long> WALL_CLOCK =
       new NodeRpc.Method<>("node.wall-clock", Boolean.class, Long.class, Duration.ofSeconds(1));
 
+  private static final NodeRpc.Method<Boolean, Long[]> WITNESS_CLOCKS =
+      new NodeRpc.Method<>(
+          "node.witness-clocks", Boolean.class, Long[].class, Duration.ofSeconds(1));
+
   private final NodeRpc rpc;
+
+  /** By host, its Unix time minus this node's monotonic time. */
+  private final Cache<InetAddress, Long> witnessOriginsMs =
+      CacheBuilder.newBuilder().maximumSize(100).expireAfterWrite(Duration.ofMinutes(2)).build();
+
   private volatile String problem = "";
   private volatile @Nullable String disagreement;
   private int nextIndex;
@@ -28,6 +42,17 @@ final class ClockProbe {
   ClockProbe(NodeRpc rpc) {
     this.rpc = rpc;
     rpc.registerHandler(WALL_CLOCK, _ -> System.currentTimeMillis());
+    rpc.registerHandler(
+        WITNESS_CLOCKS,
+        _ ->
+            witnessOriginsMs.asMap().values().stream()
+                .map(originMs -> originMs + MonotonicClock.readMs())
+                .toArray(Long[]::new));
+  }
+
+  /** Records the Unix time of a server's, an account service's or a web gateway's host. */
+  void recordWitness(InetAddress address, long timeMs) {
+    witnessOriginsMs.put(address, timeMs - MonotonicClock.readMs());
   }
 
   /** Asks all members only if the next two do not both confirm this node's clock. */
@@ -42,8 +67,11 @@ final class ClockProbe {
                 .count()
             < sampleIds.size()) {
       List<Long> offsetsMs = measureOffsets(memberIds);
-      problem = describeOffset(offsetsMs, memberIds.size());
       disagreement = describeDisagreement(offsetsMs);
+      problem =
+          disagreement == null
+              ? ""
+              : describeProblem(offsetsMs, memberIds.size(), measureWitnessOffsets(memberIds));
     }
   }
 
@@ -53,6 +81,43 @@ final class ClockProbe {
     long endMs = Math.max(startMs, System.currentTimeMillis());
     // A time within the call is no offset, however long this process was paused.
     return timesMs.stream().map(timeMs -> Math.clamp(timeMs, startMs, endMs) - timeMs).toList();
+  }
+
+  private List<Long> measureWitnessOffsets(List<Integer> nodeIds) throws InterruptedException {
+    return rpc.callNodes(nodeIds, WITNESS_CLOCKS, true).values().stream()
+        .flatMap(Arrays::stream)
+        .map(timeMs -> System.currentTimeMillis() - timeMs)
+        .toList();
+  }
+
+  /**
+   * Like {@link #describeOffset}, with the witnesses' clocks. They decide if the members have no
+   * majority, as they do for the account services. A majority sets the time of credentials even if
+   * it is wrong, so the witnesses then only show which clocks to correct.
+   */
+  static String describeProblem(
+      List<Long> offsetsMs, int memberCount, List<Long> witnessOffsetsMs) {
+    String majorityProblem = describeOffset(offsetsMs, memberCount);
+    boolean isWitnessed = isMajorityNear(witnessOffsetsMs, witnessOffsetsMs.size(), 0);
+    if (!majorityProblem.isEmpty()) {
+      return isWitnessed
+          ? "the other trackers' clocks differ by over 5 minutes from its own and the servers' and"
+              + " account services'; correct those trackers"
+          : majorityProblem;
+    }
+    return !isWitnessed
+            && !isMajorityNear(offsetsMs, memberCount, 0)
+            && offsetsMs.stream()
+                .anyMatch(
+                    offsetMs -> isMajorityNear(witnessOffsetsMs, witnessOffsetsMs.size(), offsetMs))
+        ? "its clock differs by over 5 minutes from another tracker's, and from the servers' and"
+            + " account services'"
+        : "";
+  }
+
+  private static boolean isMajorityNear(List<Long> offsetsMs, int voterCount, long targetMs) {
+    return 2 * offsetsMs.stream().filter(each -> Math.abs(each - targetMs) <= MAX_OFFSET_MS).count()
+        > voterCount;
   }
 
   /** Returns why this node's clock counts as wrong, or an empty string. */

@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A layout with the reports of the nodes that answered. */
@@ -83,6 +84,28 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
         && new ReplicaPlanner(this, Set.of()).planLayout().equals(layout)
         && !(hasLoad(NodeLoad::isSettling) && hasLoad(NodeLoad::isBusy))
         && LeaderPlanner.planMoves(this).isEmpty();
+  }
+
+  /**
+   * Returns the nodes that may form a shard's quorum without {@code revision} of the control table.
+   * A quorum that includes another node fetches the revision from that one.
+   */
+  public List<Integer> findStaleQuorumIds(long revision) {
+    return layout.getShards().stream()
+        .flatMap(shard -> {
+          List<Integer> staleIds =
+              shard.getHostIds().stream()
+                  .filter(id ->
+                      !reports.containsKey(id) || reports.get(id).controlRevision() < revision)
+                  .toList();
+          // Fencing can reduce the voters to two.
+          return staleIds.size() < Math.min(2, shard.replicaIds().size())
+              ? Stream.empty()
+              : staleIds.stream();
+        })
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private boolean hasLoad(Predicate<NodeLoad> condition) {

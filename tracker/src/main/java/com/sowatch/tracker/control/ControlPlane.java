@@ -9,6 +9,7 @@ import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationHost;
 import com.sowatch.tracker.shard.DataPlane;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -39,7 +40,7 @@ public final class ControlPlane implements AutoCloseable {
   public static final String UNCHECKED_COPIES_PROBLEM =
       "has not checked its manifests and map versions";
 
-  static final String POLICY_KEY = "policy";
+  public static final String POLICY_KEY = "policy";
 
   private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
@@ -59,6 +60,7 @@ public final class ControlPlane implements AutoCloseable {
   private final ControlStore store;
   private final Setting<Layout> layout;
   private final Setting<ShardPolicy> policy;
+  private final RelayedPolicy relayedPolicy = new RelayedPolicy();
   private final LocalReplicas replicas;
   private final DiskProbe diskProbe;
   private final LinkProbe linkProbe;
@@ -66,6 +68,7 @@ public final class ControlPlane implements AutoCloseable {
   private final Controller controller;
   private final NodeAnnouncer announcer;
   private final DuplicateIdDetector duplicates;
+  private final RetiredNodes retiredNodes;
   private final ClusterFounder founder;
   private final List<RepeatingTask> tasks;
   private final StartCheck startCheck;
@@ -103,7 +106,9 @@ public final class ControlPlane implements AutoCloseable {
     duplicates = new DuplicateIdDetector(settings.self(), layout, store::isFollowingLeader, rpc);
     host.setNodeIdOwnership(() -> !layout.hasValue() || duplicates.ownsNodeId());
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);
-    founder = new ClusterFounder(store, new Seeds(settings, store, rpc, this::findData));
+    retiredNodes = new RetiredNodes(rpc);
+    var seeds = new Seeds(settings, store, rpc, this::findData);
+    founder = new ClusterFounder(store, seeds);
     startCheck = new StartCheck(store, rpc);
     store.getDivergedCopies().setDiscarder(this::discardReplicas);
     var reconciler = new RepeatingTask("reconciler", STEP_INTERVAL, this::applyState);
@@ -114,6 +119,7 @@ public final class ControlPlane implements AutoCloseable {
             new RepeatingTask("term-opener", STEP_INTERVAL, termOpener::runStep),
             new RepeatingTask("controller", STEP_INTERVAL, controller::runStep),
             new RepeatingTask("registration", Duration.ofMillis(500), this::registerNode),
+            new RepeatingTask("reservations", Duration.ofSeconds(5), seeds::releaseReservations),
             new RepeatingTask("node-id-check", DuplicateIdDetector.INTERVAL, this::checkNodeId),
             new RepeatingTask("announcer", NodeAnnouncer.INTERVAL, this::announceNode),
             new RepeatingTask("relocations", NodeAnnouncer.INTERVAL, announcer::fetchRelocations),
@@ -166,6 +172,10 @@ public final class ControlPlane implements AutoCloseable {
     return policy;
   }
 
+  public RelayedPolicy getRelayedPolicy() {
+    return relayedPolicy;
+  }
+
   public long getRoutingVersion() {
     return RoutingVersion.fromLayoutRevision(store.getCopy(), layout.getRevision().number());
   }
@@ -212,6 +222,16 @@ public final class ControlPlane implements AutoCloseable {
         return new ClusterView(polled, reports);
       }
     }
+  }
+
+  /** Names the trackers that run under a removed node id. */
+  public List<String> describeRetiredNodes() {
+    return retiredNodes.listWarnings();
+  }
+
+  /** See {@link ClockProbe#recordWitness}. */
+  public void recordWitnessClock(InetAddress address, long timeMs) {
+    reporter.clockProbe.recordWitness(address, timeMs);
   }
 
   /** See {@link ClockProbe#describeDisagreement}. */
@@ -373,7 +393,9 @@ public final class ControlPlane implements AutoCloseable {
     store.getRevocations().applyTo(dataPlane);
     dataPlane.setContentTags(store.getCatalogueIndex().getContentTags());
     dataPlane.setTitleStates(store.getCatalogueIndex().getStateLog());
-    dataPlane.setPolicy(addTitleIds(policy.getValue()), ageMs);
+    dataPlane.setPolicy(
+        addTitleIds(relayedPolicy.selectPolicy(getControlRevision(), ageMs, policy.getValue())),
+        ageMs);
     // After the policy, because the first routing table lets the data plane answer.
     applyRouting(current);
     if (current.number() != appliedRevision
@@ -478,6 +500,11 @@ public final class ControlPlane implements AutoCloseable {
               + " cluster of three";
       reporter.nodeIdProblem = problem;
       throw new IOException(problem);
+    }
+    if (current.nodes().containsKey(getNodeId()) && !current.getMemberIds().contains(getNodeId())) {
+      reporter.nodeIdProblem = RetiredNodes.describeProblem(getNodeId());
+      retiredNodes.notifyMembers(settings.self(), current.getMemberIds());
+      throw new IOException(reporter.nodeIdProblem);
     }
     reporter.nodeIdProblem = duplicates.findProblem();
     if (!addSelf(current).equals(current) && duplicates.ownsNodeId()) {

@@ -9,11 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -37,13 +35,11 @@ public final class ControlStore implements AutoCloseable {
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
-  /** Above the time that a founding waits for its leader. An abandoned one must not last. */
-  private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(30);
-
   private final ControlTable copy = new ControlTable();
   private final CatalogueIndex catalogueIndex = new CatalogueIndex(copy);
   private final Revocations revocations = new Revocations(this);
   private final TableFile file;
+  private final FoundingReservation reservation;
   private final NodeRpc rpc;
   private final ColdStartDetector coldStartDetector;
   private final FeatureVersion featureVersion;
@@ -60,10 +56,6 @@ public final class ControlStore implements AutoCloseable {
   private volatile boolean hasSaveFailed;
 
   private volatile int lastLeaderId = Replica.NO_LEADER;
-
-  // Guarded by copy.
-  private final Set<String> reservedFoundingIds = new HashSet<>();
-  private long reservationExpiryNs = System.nanoTime();
 
   /** The reads and writes of one attempt at a transaction. */
   public final class Draft {
@@ -129,6 +121,7 @@ public final class ControlStore implements AutoCloseable {
   /** {@code contactIds} gives the nodes to ask while the leader is unknown. */
   ControlStore(Path file, NodeRpc rpc, Supplier<List<Integer>> contactIds) throws IOException {
     this.file = new TableFile(file, copy);
+    reservation = new FoundingReservation(file.resolveSibling(file.getFileName() + ".reservation"));
     this.rpc = rpc;
     coldStartDetector = new ColdStartDetector(rpc);
     featureVersion = new FeatureVersion(rpc, this);
@@ -293,15 +286,18 @@ public final class ControlStore implements AutoCloseable {
     return copy;
   }
 
-  /**
-   * For a while, lets an empty tracker take only a table whose founding has reserved it, and not a
-   * leftover tracker's. Returns false if it has a copy.
-   */
-  boolean reserveFounding(String foundingId) {
+  FoundingReservation getReservation() {
+    return reservation;
+  }
+
+  /** Returns false if this tracker has a copy. */
+  boolean reserveFounding(String foundingId, int founderId) throws IOException {
     synchronized (copy) {
-      reservedFoundingIds.add(foundingId);
-      reservationExpiryNs = System.nanoTime() + RESERVATION_TIMEOUT.toNanos();
-      return copy.getRevision() == 0;
+      if (copy.getRevision() > 0) {
+        return false;
+      }
+      reservation.addFounding(foundingId, founderId);
+      return true;
     }
   }
 
@@ -465,7 +461,9 @@ public final class ControlStore implements AutoCloseable {
     var changes = new ControlTable.Page(entries, tableRevision, tableRevision);
     synchronized (copy) {
       // An empty tracker may have fetched from two foundings at once.
-      if (startRevision == 0 && (copy.getRevision() > 0 || isReservedForAnother(changes))) {
+      if (startRevision == 0
+          && (copy.getRevision() > 0
+              || !reservation.allowsFounding(TermOpening.findFoundingId(changes)))) {
         return null;
       }
       if (tableRevision > copy.getRevision()) {
@@ -475,11 +473,6 @@ public final class ControlStore implements AutoCloseable {
     }
     listeners.forEach(Runnable::run);
     return quorumAge;
-  }
-
-  private boolean isReservedForAnother(ControlTable.Page table) {
-    return System.nanoTime() - reservationExpiryNs < 0
-        && !reservedFoundingIds.contains(TermOpening.findFoundingId(table));
   }
 
   private ControlServer.FetchResponse fetchPage(

@@ -20,9 +20,9 @@ public final class FirstTable {
   private static final String ORIGIN_KEY = "control/origin";
   private static final String FOUNDING_TIME_KEY = "control/founding-time";
 
-  /** What describes the backup's trackers and servers, and not the operator's decisions. */
+  /** What describes the backup's trackers. Its servers stay, so that they count as down. */
   private static final List<String> DROPPED_PREFIXES =
-      List.of("control/", "guards/", "servers/", "maps/", "split-codes");
+      List.of("control/", "guards/", "maps/", "split-codes");
 
   /** How the cluster was founded. {@code backupDigest} is null without a backup. */
   record Origin(Founding founding, @Nullable String backupDigest, @Nullable String requestId) {}

@@ -105,6 +105,17 @@ public record Layout(
     return getGroup(CONTROL_GROUP_ID).founderIds().size() > 1;
   }
 
+  /**
+   * Returns the groups that a forced recovery has left with fewer replicas than at the founding.
+   */
+  public List<String> listUnderReplicatedGroupIds() {
+    int expectedCount = getGroup(CONTROL_GROUP_ID).founderIds().size();
+    return groups.stream()
+        .filter(group -> group.replicaIds().size() < expectedCount)
+        .map(Placement::groupId)
+        .toList();
+  }
+
   /** Returns whether a release before dc6fd203 has added {@code group} with one replica. */
   boolean hasLoneFounder(Placement group) {
     return canGrow() && group.founderIds().size() == 1;

@@ -40,7 +40,7 @@ final class NodeReporter {
   private final NodeRpc rpc;
   private final DiskProbe diskProbe;
   private final LinkProbe linkProbe;
-  private final ClockProbe clockProbe;
+  final ClockProbe clockProbe;
   private final SpeedProbe speedProbe = new SpeedProbe(Path.of("/proc"));
   private final LoadHistory loadHistory = new LoadHistory(speedProbe::measureSpeed);
   private final IsolationDetector isolationDetector = new IsolationDetector();

@@ -5,10 +5,13 @@ import com.sowatch.replication.ReplicationException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +26,14 @@ final class Seeds {
   private static final NodeRpc.Method<Reservation, Boolean> RESERVE =
       new NodeRpc.Method<>("seed.reserve", Reservation.class, Boolean.class, Duration.ofSeconds(4));
 
+  private static final NodeRpc.Method<String, Boolean> IS_ABANDONED =
+      new NodeRpc.Method<>("seed.is-abandoned", String.class, Boolean.class, Duration.ofSeconds(1));
+
   private final ControlSettings settings;
   private final ControlStore store;
   private final NodeRpc rpc;
   private final DataDetector detector;
+  private final Set<String> runningFoundingIds = ConcurrentHashMap.newKeySet();
   private String nonce = UUID.randomUUID().toString();
 
   /** Describes the data or the running cluster that rules out a founding, or returns null. */
@@ -43,13 +50,20 @@ final class Seeds {
       String nonce,
       @Nullable String data) {}
 
-  private record Reservation(String expectedNonce, String newNonce) {}
+  /** Earlier releases send no {@code founderId}. */
+  private record Reservation(String expectedNonce, String newNonce, @Nullable Integer founderId) {}
 
   Seeds(ControlSettings settings, ControlStore store, NodeRpc rpc, DataDetector detector) {
     this.settings = settings;
     this.store = store;
     this.rpc = rpc;
     this.detector = detector;
+    // In this order, since a founding ends after its commit.
+    rpc.registerHandler(
+        IS_ABANDONED,
+        foundingId ->
+            !runningFoundingIds.contains(foundingId)
+                && !foundingId.equals(store.getServer().findFoundingId()));
     rpc.registerHandler(DESCRIBE, _ -> describeSelf());
     rpc.registerHandler(
         RESERVE, reservation -> detector.findData() == null && replaceNonce(reservation));
@@ -83,16 +97,43 @@ final class Seeds {
   void commitTable(List<State> states, ControlTable.Page table)
       throws IOException, InterruptedException {
     String ownNonce = String.valueOf(TermOpening.findFoundingId(table));
-    // In the order of the ids, so that one of two concurrent foundings gets all seeds.
-    for (State state : states) {
-      if (!rpc.callNode(state.node.id(), RESERVE, new Reservation(state.nonce, ownNonce))) {
-        throw describeChange();
+    runningFoundingIds.add(ownNonce);
+    try {
+      // In the order of the ids, so that one of two concurrent foundings gets all seeds.
+      for (State state : states) {
+        if (!rpc.callNode(
+            state.node.id(),
+            RESERVE,
+            new Reservation(state.nonce, ownNonce, settings.self().id()))) {
+          throw describeChange();
+        }
+      }
+      synchronized (this) {
+        if (!nonce.equals(ownNonce) || !store.createCopy(table)) {
+          throw describeChange();
+        }
+      }
+    } finally {
+      runningFoundingIds.remove(ownNonce);
+    }
+  }
+
+  /** Ends the reservations that are fulfilled or abandoned. A silent founder may have committed. */
+  void releaseReservations() throws IOException, InterruptedException {
+    FoundingReservation reservation = store.getReservation();
+    for (Map.Entry<String, Integer> founding : reservation.getFounderIds().entrySet()) {
+      if (store.getCopy().getRevision() > 0) {
+        store.saveCopy();
+        reservation.removeFounding(founding.getKey());
+      } else if (rpc.callNodes(List.of(founding.getValue()), IS_ABANDONED, founding.getKey())
+          .containsValue(true)) {
+        reservation.removeFounding(founding.getKey());
       }
     }
-    synchronized (this) {
-      if (!nonce.equals(ownNonce) || !store.createCopy(table)) {
-        throw describeChange();
-      }
+    if (!reservation.getFounderIds().isEmpty()) {
+      throw new IOException(
+          "waiting for the `cluster init` of nodes %s; if they are gone, empty the data directory"
+              .formatted(reservation.getFounderIds().values()));
     }
   }
 
@@ -125,8 +166,11 @@ final class Seeds {
     return nonce;
   }
 
-  private synchronized boolean replaceNonce(Reservation reservation) {
-    if (!nonce.equals(reservation.expectedNonce) || !store.reserveFounding(reservation.newNonce)) {
+  private synchronized boolean replaceNonce(Reservation reservation) throws IOException {
+    // Without a founder to ask, this node answers that the founding is abandoned.
+    int founderId = Objects.requireNonNullElse(reservation.founderId, settings.self().id());
+    if (!nonce.equals(reservation.expectedNonce)
+        || !store.reserveFounding(reservation.newNonce, founderId)) {
       return false;
     }
     nonce = reservation.newNonce;

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.map;
 
 import com.sowatch.alto.MapSources;
+import com.sowatch.alto.NetworkMap;
 import com.sowatch.http.HttpError;
 import com.sowatch.replication.storage.DurableFiles;
 import com.sowatch.tracker.heap.HeapBudget;
@@ -269,6 +270,9 @@ final class MapPublisher {
       }
       throw e;
     }
+    // The commit succeeds only on the head, which is the active version unless it was lost.
+    NetworkMap previousNetwork = replica.getActive().topology().getMaps().network();
+    NetworkMap network = content.sources().getSource(MapSources.OPERATOR).maps().network();
     try {
       boolean isCommitted =
           cluster.runTransaction(table -> {
@@ -284,6 +288,7 @@ final class MapPublisher {
               return false;
             }
             hook.prepareCommit(table, info);
+            PolicyNames.updatePolicy(table, previousNetwork, network);
             table.putValue(HEAD_KEY, info.formatTag());
             if (table.getValue(COST_RULES_KEY) == null) {
               table.putValue(COST_RULES_KEY, Long.toString(info.version()));

@@ -3,7 +3,6 @@ package com.sowatch.tracker.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.io.Json;
-import com.sowatch.testing.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -41,9 +40,30 @@ class ClockProbeTest extends ModelCluster {
   }
 
   @Test
-  @ExpectedFailure("tracker-clock")
   void rightClockIsNotBlamedByTwoThatShareAnError() {
-    assertThat(ClockProbe.describeOffset(List.of(0L, -7_200_000L, -7_200_000L), 3)).isEmpty();
+    List<Long> offsetsMs = List.of(0L, -7_200_000L, -7_200_000L);
+
+    assertThat(ClockProbe.describeProblem(offsetsMs, 3, List.of(0L)))
+        .contains("correct those trackers");
+    assertThat(ClockProbe.describeProblem(offsetsMs, 3, List.of(-7_200_000L)))
+        .startsWith("its clock is 7200 s behind");
+  }
+
+  @Test
+  void witnessesDecideBetweenTwoRunningTrackers() {
+    assertThat(ClockProbe.describeProblem(List.of(0L, 7_200_000L), 3, List.of(7_200_000L)))
+        .startsWith("its clock");
+    assertThat(ClockProbe.describeProblem(List.of(0L, -7_200_000L), 3, List.of(0L))).isEmpty();
+    assertThat(ClockProbe.describeProblem(List.of(0L, 7_200_000L), 3, List.of())).isEmpty();
+    assertThat(ClockProbe.describeProblem(List.of(0L, 7_200_000L), 3, List.of(0L, 7_200_000L)))
+        .isEmpty();
+  }
+
+  @Test
+  void witnessesCannotOverruleAMajorityOrActAlone() {
+    assertThat(ClockProbe.describeProblem(List.of(0L, 0L, 7_200_000L), 3, List.of(7_200_000L)))
+        .isEmpty();
+    assertThat(ClockProbe.describeProblem(List.of(0L), 3, List.of(7_200_000L))).isEmpty();
   }
 
   @Test

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.replication.Messenger;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -104,6 +103,19 @@ class SeedsTest {
   }
 
   @Test
+  void reservationEndsOnceItsFounderHasAbandonedIt() throws Exception {
+    List<Seeds.State> states = nodes.get(1).seeds.collectStates();
+    nodes.put(3, new Node(3)).rpc.close();
+    assertRefused(1, states);
+    assertThat(nodes.get(2).store.getReservation().allowsFounding("other")).isFalse();
+
+    nodes.get(2).seeds.releaseReservations();
+
+    nodes.put(2, new Node(2)).rpc.close();
+    assertThat(nodes.get(2).store.getReservation().allowsFounding("other")).isTrue();
+  }
+
+  @Test
   void onlyOneOfTwoFoundingsFromTheSameStatesCommits() throws Exception {
     List<Seeds.State> states = nodes.get(1).seeds.collectStates();
     nodes.get(3).pause.set(() -> assertRefused(1, states));
@@ -148,7 +160,6 @@ class SeedsTest {
   }
 
   @Test
-  @ExpectedFailure("reserved-seed")
   void restartedSeedTakesNoLeftoverTable() throws Exception {
     assertLeftoverTableIsRefused(true);
   }
@@ -164,6 +175,7 @@ class SeedsTest {
     if (restartsSeed) {
       nodes.put(2, new Node(2)).rpc.close();
     }
+    assertThatThrownBy(nodes.get(2).seeds::releaseReservations).hasMessageContaining("nodes [1]");
     nodes.get(2).store.fetchChanges(4, false);
     nodes.get(2).store.fetchChanges(1, false);
 

@@ -1,0 +1,26 @@
+package com.sowatch.server.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class TrackerContactTest {
+  @Test
+  void contactIsLostAfterTwentySilentSecondsUntilAnyResponse() {
+    var responseCount = new AtomicLong(1);
+    var nowMs = new AtomicLong();
+    var contact = new TrackerContact(responseCount::get, nowMs::get);
+    contact.sampleResponses();
+
+    nowMs.set(20_000);
+    assertThat(contact.isLost()).isFalse();
+    nowMs.incrementAndGet();
+    contact.sampleResponses();
+    assertThat(contact.isLost()).isTrue();
+
+    responseCount.incrementAndGet();
+    contact.sampleResponses();
+    assertThat(contact.isLost()).isFalse();
+  }
+}
