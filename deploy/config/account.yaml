@@ -1,4 +1,5 @@
 listen_address: 10.0.0.4:7420
+# Browsers do not trust this certificate; see docs/web-gateway.md.
 tls:
   certificate_file: /etc/sowatch/account-tls.pem
   key_file: /etc/sowatch/account-tls.key

@@ -126,8 +126,12 @@ groups:
           summary: "A tracker has not loaded the current map."
   - name: sowatch-server
     rules:
+      # The minimum ignores a new leader that has yet to hear from the servers. Trackers that are cut
+      # off may lead a shard with an old catalogue, so they count only if all are.
       - alert: SowatchTitleHasNoServer
-        expr: min(sowatch_tracker_unserved_titles) > 0
+        expr: >
+          (min(sowatch_tracker_unserved_titles and on (instance) sowatch_tracker_control_is_current == 1)
+            or min(sowatch_tracker_unserved_titles)) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -145,7 +149,9 @@ groups:
         annotations:
           summary: "Manifests that {{ $labels.instance }} lacks: {{ $value }}. Remove no other tracker."
       - alert: SowatchServersDown
-        expr: min(sowatch_tracker_servers{state="down"}) > 0
+        expr: >
+          (min(sowatch_tracker_servers{state="down"} and on (instance) sowatch_tracker_control_is_current == 1)
+            or min(sowatch_tracker_servers{state="down"})) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -162,6 +168,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has title files that fail their check. Its log names them."
+      - alert: SowatchFailedTitles
+        expr: sowatch_server_failed_titles > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot copy or delete title files. Its log gives the cause."
       - alert: SowatchServerCredentialExpiring
         expr: sowatch_server_credential_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

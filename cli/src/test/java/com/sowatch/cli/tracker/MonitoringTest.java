@@ -126,7 +126,21 @@ class MonitoringTest {
     runProgram(
         "", "promtool", "check", "config", "--syntax-only", "../deploy/monitoring/prometheus.yaml");
     runProgram("", "promtool", "test", "rules", "../deploy/monitoring/alerts.test.yaml");
+    runProgram("", "promtool", "test", "rules", "../deploy/monitoring/cut-off.test.yaml");
     assertThat(metrics).contains("sowatch_tracker_split_titles 1").doesNotContain("img");
+  }
+
+  @Test
+  void everyAlertIsTestedWithATrackerCutOff() throws IOException {
+    String rules = Files.readString(Path.of("../deploy/monitoring/alerts.yaml"));
+
+    assertThat(Files.readString(Path.of("../deploy/monitoring/cut-off.test.yaml")))
+        .contains(
+            Pattern.compile("alert: (\\w+)")
+                .matcher(rules)
+                .results()
+                .map(match -> '"' + match.group(1) + '"')
+                .toList());
   }
 
   @ParameterizedTest
