@@ -17,3 +17,6 @@ Found by a model testing publishing. With `manifest.mpd` and `hls/master.m3u8`, 
 **Cost.** Such a directory has a new digest, so publishing it again needs `--replace`. An invalid playlist in that subdirectory is now an error, as it is at the same depth.
 
 **Test.** `TitleSourceTest.masterPlaylistBelowAnMpdIsPublished` was the expected failure, and now passes unchanged. `mpdBelowAMasterPlaylistIsPublishedFromItsFormatsDirectory` covers the other order and the leftovers, and `loneMediaPlaylistIsPublishedAfterAnMpd` failed before the second part.
+
+**Second fix.** A master playlist or MPD that names only segments of the title, as CMAF packagers write, adds no content. It is now published from any subdirectory, after the first entry (`masterPlaylistOverTheSegmentsOfAnMpdIsPublishedFromAnyDirectory`).
+The argument above remains for one with segments of its own. Its expected failure is `masterPlaylistWithItsOwnSegmentsIsPublishedFromAnyDirectory`.

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -20,10 +21,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.EdECPublicKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,9 +56,21 @@ public record TlsFiles(Path certificateFile, Path keyFile) {
             : readCertificates(clientTrustFile).toArray(X509Certificate[]::new);
     try (InputStream certificates = openPemText(Files.readString(certificateFile, ISO_8859_1));
         InputStream key = openPemText(Files.readString(keyFile, ISO_8859_1))) {
+      SslContextBuilder builder = SslContextBuilder.forServer(certificates, key);
+      // BoringSSL asks no client for an EdDSA certificate, and Netty cannot change that.
+      if (!OpenSsl.isAvailable()
+          || (clientAnchors != null
+              && Stream.of(clientAnchors)
+                  .anyMatch(anchor -> anchor.getPublicKey() instanceof EdECPublicKey))) {
+        // Netty's default ciphers lack ChaCha20, and this filter selects the JDK's.
+        builder
+            .sslProvider(SslProvider.JDK)
+            .ciphers(null, IdentityCipherSuiteFilter.INSTANCE_DEFAULTING_TO_SUPPORTED_CIPHERS);
+      } else {
+        builder.sslProvider(SslProvider.OPENSSL);
+      }
       SslContext context =
-          SslContextBuilder.forServer(certificates, key)
-              .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+          builder
               .clientAuth(clientAnchors == null ? ClientAuth.NONE : ClientAuth.OPTIONAL)
               .trustManager(clientAnchors)
               .build();

@@ -80,31 +80,53 @@ class TlsFilesTest {
   }
 
   @Test
-  @ExpectedFailure("alto-16")
   void clientCertificateMayHaveAnEd25519Key() throws Exception {
-    TlsFiles files = generateFiles("tls");
     KeyPair keys = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
-    var name = new X500Name("CN=client");
+
+    assertClientIsAuthenticated(keys, keys, "Ed25519");
+  }
+
+  @Test
+  @ExpectedFailure("alto-16")
+  void rsaAuthorityMayCertifyAnEd25519Key() throws Exception {
+    assertClientIsAuthenticated(
+        KeyPairGenerator.getInstance("Ed25519").generateKeyPair(),
+        KeyPairGenerator.getInstance("RSA").generateKeyPair(),
+        "SHA256withRSA");
+  }
+
+  private static X509Certificate issueCertificate(
+      String subject, KeyPair keys, KeyPair issuerKeys, String algorithm) throws Exception {
     Instant now = Instant.now();
     var builder =
         new JcaX509v3CertificateBuilder(
-            name,
+            new X500Name("CN=issuer"),
             BigInteger.ONE,
             Date.from(now.minusSeconds(60)),
             Date.from(now.plusSeconds(600)),
-            name,
+            new X500Name(subject),
             keys.getPublic());
+    return new JcaX509CertificateConverter()
+        .getCertificate(
+            builder.build(new JcaContentSignerBuilder(algorithm).build(issuerKeys.getPrivate())));
+  }
+
+  private void assertClientIsAuthenticated(KeyPair keys, KeyPair issuerKeys, String algorithm)
+      throws Exception {
+    TlsFiles files = generateFiles("tls");
+    X509Certificate anchor = issueCertificate("CN=issuer", issuerKeys, issuerKeys, algorithm);
     X509Certificate certificate =
-        new JcaX509CertificateConverter()
-            .getCertificate(
-                builder.build(new JcaContentSignerBuilder("Ed25519").build(keys.getPrivate())));
-    Path trustFile = Files.write(directory.resolve("client.der"), certificate.getEncoded());
+        keys.equals(issuerKeys)
+            ? anchor
+            : issueCertificate("CN=client", keys, issuerKeys, algorithm);
+    Path trustFile = Files.write(directory.resolve("client.der"), anchor.getEncoded());
     SslHandler handler = files.createServerContext(trustFile).newHandler(ByteBufAllocator.DEFAULT);
     var server = new EmbeddedChannel(handler);
     var client =
         new EmbeddedChannel(
             SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
+                .ciphers(List.of("TLS_CHACHA20_POLY1305_SHA256"))
                 .keyManager(keys.getPrivate(), certificate)
                 .trustManager(files.certificateFile().toFile())
                 .build()

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +46,17 @@ final class PackageReader {
         readEntry(directory, builder, hls, entryPath);
       }
       if (isDirectory && entryPaths.size() == 1) {
-        warnOfOmittedFormat(root, entryPaths.getFirst(), builder, hls);
+        String otherPath = findOtherFormat(root, entryPaths.getFirst(), builder, hls);
+        if (otherPath != null && namesOnlyPublishedMedia(root, otherPath, builder, pieceBytes)) {
+          readEntry(directory, builder, hls, otherPath);
+        } else if (otherPath != null) {
+          // Only the operator knows whether it is the same title, or a leftover.
+          LOGGER.warn(
+              "{} is not part of {}; for both formats, put one master playlist and one MPD at the"
+                  + " same depth, or one of them in hls/ or dash/ beside the other",
+              PackageDirectory.quoteText(otherPath),
+              root);
+        }
       }
       FileIndex index = builder.buildIndex(pieceBytes);
       return new TitleSource(index.computeLayout(pieceBytes), directory.listExtents(index), index);
@@ -72,8 +83,8 @@ final class PackageReader {
     }
   }
 
-  /** Only the operator knows whether such a playlist is the same title, or a leftover. */
-  private static void warnOfOmittedFormat(
+  /** Returns a playlist of the format that the title lacks, if possible a master playlist. */
+  private static @Nullable String findOtherFormat(
       Path root, String entryPath, TitleBuilder builder, HlsReader hls) {
     Predicate<String> isOtherFormat =
         isMpd(entryPath) ? path -> isHlsCandidate(path, hls) : PackageReader::isMpd;
@@ -81,15 +92,29 @@ final class PackageReader {
       List<String> paths =
           listShallowestPlaylists(
               root, path -> !builder.containsPath(path) && isOtherFormat.test(path));
-      if (!paths.isEmpty()) {
-        LOGGER.warn(
-            "{} is not part of {}; for both formats, put one master playlist and one MPD at the"
-                + " same depth, or one of them in hls/ or dash/ beside the other",
-            PackageDirectory.quoteText(paths.getFirst()),
-            root);
+      for (String path : paths) {
+        if (isMpd(path) || hls.isMasterPlaylist(path)) {
+          return path;
+        }
       }
+      return paths.isEmpty() ? null : paths.getFirst();
     } catch (IOException | UncheckedIOException e) {
       LOGGER.debug("Cannot search {} for another format", root, e);
+      return null;
+    }
+  }
+
+  /** A master playlist or MPD over the title's own segments, as with CMAF, is no other content. */
+  private static boolean namesOnlyPublishedMedia(
+      Path root, String entryPath, TitleBuilder builder, int pieceBytes) {
+    try {
+      var directory = new PackageDirectory(root);
+      return (isMpd(entryPath) || new HlsReader(directory, builder).isMasterPlaylist(entryPath))
+          && readIndex(directory, entryPath, pieceBytes).files().stream()
+              .allMatch(file -> isPlaylist(file.path()) || builder.containsPath(file.path()));
+    } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+      LOGGER.debug("{} is no valid playlist", entryPath, e);
+      return false;
     }
   }
 

@@ -60,7 +60,7 @@ final class TrackerTable implements AutoCloseable {
           if (HttpError.findStatus(e) == 401) {
             addressesByEndpoint = Map.of();
           }
-          if (throttle.tryAcquire()) {
+          if (!thread.isInterrupted() && throttle.tryAcquire()) {
             LOGGER.warn("Cannot read the trackers' directory: {}", e.getMessage());
           }
         }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.sowatch.protocol.Track;
 import com.sowatch.protocol.content.FileIndex;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -20,6 +21,31 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TitleSourceTest extends PackageFixture {
+  @Test
+  void masterPlaylistOverTheSegmentsOfAnMpdIsPublishedFromAnyDirectory() throws IOException {
+    writeSecondFormat("../1.m4s");
+
+    assertThat(publishDirectory().files())
+        .extracting(FileIndex.Entry::path)
+        .startsWith("a.mpd")
+        .contains("apple/master.m3u8");
+  }
+
+  @Test
+  @ExpectedFailure("second-format")
+  void masterPlaylistWithItsOwnSegmentsIsPublishedFromAnyDirectory() throws IOException {
+    writeSecondFormat("v.ts");
+
+    assertThat(listPathsInPieces(publishDirectory())).contains("apple/v.ts");
+  }
+
+  private void writeSecondFormat(String segmentReference) throws IOException {
+    writeMpd("<SegmentTemplate media=\"$Number$.m4s\" duration=\"10\"/>");
+    writeText("apple/master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nvideo.m3u8\n");
+    writePlaylist("apple/video.m3u8", "#EXTINF:10,\n" + segmentReference);
+    writeFiles(5_000, "1.m4s", "apple/v.ts");
+  }
+
   @Test
   void playlistsMayHaveOtherExtensions() throws IOException {
     writeText(
