@@ -19,6 +19,7 @@ Answers of up to 100 records or 250 revocations need no slot, so a current follo
 
 A refused follower asks the other trackers, and stays with the one that admits it. That spreads a fleet that has gathered on one tracker. Servers already shuffle their URLs at the start.
 After a refusal by all, it waits 2 to 3 s, and then 2 to 5 s. Other failures keep the interval of 1 s, since a restored cluster delays registrations only briefly for the followers' reports.
+At that interval, 3,000 followers sent the restoring trackers about 7,000 requests a second. So a tracker that fails over 200 polls a second adds `Retry-After` to every 503. In a fleet of that size, many still report within the delay.
 
 ## The cost of a page
 

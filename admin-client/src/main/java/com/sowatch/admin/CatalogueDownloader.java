@@ -52,9 +52,10 @@ public final class CatalogueDownloader {
     return update;
   }
 
-  /** A tracker refuses for overload only after it has found the cursor. */
+  /** The message has each tracker's answer. One that lacks a slot has found the cursor. */
   private static boolean isCursorUnknown(HttpError error) {
-    return error.getRetryDelay() == null
-        && Objects.toString(error.getMessage()).contains(CataloguePoll.UNKNOWN_POSITION);
+    String message = Objects.toString(error.getMessage());
+    return message.contains(CataloguePoll.UNKNOWN_POSITION)
+        && !message.contains(CataloguePoll.NO_FREE_SLOT);
   }
 }

@@ -16,6 +16,9 @@ public record CataloguePoll(
   public static final String UNKNOWN_POSITION =
       "this tracker's copy of the catalogue lacks the poll's position";
 
+  /** The message of status 503 for a download that must wait for others. */
+  public static final String NO_FREE_SLOT = "this tracker's download slots are all in use";
+
   private static final Pattern FOLLOWER_ID = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,200}");
 
   /** The last record of a page, in the history that includes {@code head}. */

@@ -70,7 +70,7 @@ class CatalogueDownloaderTest {
 
   @Test
   void downloadOfALostHistoryStartsAgain() throws IOException {
-    failuresByPageIndex.put(2, new HttpError(503, CataloguePoll.UNKNOWN_POSITION));
+    failuresByPageIndex.put(2, HttpError.createOverloadError(CataloguePoll.UNKNOWN_POSITION));
     assertThatIOException().isThrownBy(() -> fetchUpdate(null));
 
     assertThat(fetchUpdate(null).records()).hasSize(3);

@@ -65,6 +65,7 @@ public final class HttpCall {
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
   private String rawQuery = "";
   private boolean isPoll;
+  private boolean isFollowerPoll;
   private Map<String, String> pathParameters = Map.of();
   private volatile @Nullable ResponseBody responseBody;
   private volatile @Nullable Thread cancellableThread;
@@ -277,8 +278,13 @@ public final class HttpCall {
    * Declares that the client repeats this request after a 503, whatever its method. A large
    * response is then refused while others fill their share of the heap.
    */
-  void markAsPoll() {
+  void markAsPoll(boolean isFromFollower) {
     isPoll = true;
+    isFollowerPoll = isFromFollower;
+  }
+
+  boolean isFollowerPoll() {
+    return isFollowerPoll;
   }
 
   /** The response to a write must not be refused, since the write has taken effect. */

@@ -11,9 +11,9 @@ public final class HttpError extends IOException {
   /** The message of status 404 for a path that the listener does not know. */
   public static final String NO_ROUTE = "no such route";
 
-  private static final long serialVersionUID = 1;
+  static final Duration OVERLOAD_RETRY_DELAY = Duration.ofSeconds(2);
 
-  private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofSeconds(2);
+  private static final long serialVersionUID = 1;
 
   private final int status;
   private final @Nullable Duration retryDelay;

@@ -25,6 +25,7 @@ final class Router {
 
   private final CredentialVerifier verifier;
   private final List<Route> routes = new CopyOnWriteArrayList<>();
+  private final RetryPacer pacer = new RetryPacer(System::nanoTime);
   volatile Handler precondition = _ -> {};
   volatile @Nullable CorsPolicy corsPolicy;
 
@@ -101,7 +102,7 @@ final class Router {
       if (HttpError.findStatus(e) == 500 && e instanceof RuntimeException) {
         LOG.error("A {} request failed", call.getMethod(), e);
       }
-      call.sendError(e);
+      call.sendError(call.isFollowerPoll() ? pacer.paceFailure(e) : e);
     }
   }
 
@@ -115,14 +116,14 @@ final class Router {
       }
       if (route.method.equals(call.getMethod())) {
         checkAccess(call, route.access);
+        // Whole fleets send these, and repeat them after a failure.
+        if (route.method.equals("POST") && route.access != Access.OPERATOR) {
+          call.markAsPoll(route.access != Access.PUBLIC);
+        }
         if (route.access != Access.PUBLIC) {
           precondition.handleCall(call);
         }
         call.setPathParameters(parameters);
-        // Whole fleets send these, and repeat them after a failure.
-        if (route.method.equals("POST") && route.access != Access.OPERATOR) {
-          call.markAsPoll();
-        }
         try {
           route.handler.handleCall(call);
         } catch (UncheckedIOException e) {

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.admin;
 
+import com.sowatch.admin.CataloguePoll;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.source.runtime.MonotonicClock;
@@ -70,8 +71,7 @@ public final class DownloadLimiter {
     expiryMsByDownloadId.values().removeIf(expiryMs -> nowMs >= expiryMs);
     if (!expiryMsByDownloadId.containsKey(downloadId)
         && expiryMsByDownloadId.size() >= (hasPriority ? slotCount * 3 / 2 : slotCount)) {
-      throw HttpError.createOverloadError(
-          "this tracker is sending " + expiryMsByDownloadId.size() + " downloads to followers");
+      throw HttpError.createOverloadError(CataloguePoll.NO_FREE_SLOT);
     }
     expiryMsByDownloadId.put(downloadId, nowMs + SLOT_TIMEOUT_MS);
   }
