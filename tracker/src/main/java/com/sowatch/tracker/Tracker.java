@@ -75,6 +75,7 @@ public final class Tracker implements AutoCloseable {
   private final TrackerConfig config;
   private final KeyFile keys;
   private final SeedResolver seeds;
+  private final DownloadLimiter downloads = new DownloadLimiter();
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private volatile @Nullable ControlPlane control;
   private Map<String, Access> adminRoutes = Map.of();
@@ -179,7 +180,7 @@ public final class Tracker implements AutoCloseable {
         .start();
     MetadataReplicator metadata = startMetadata(plane, adminClient, maps, http);
     OriginHealth origins = startOriginHealth(plane, metadata, maps, http);
-    new CatalogueRoutes(plane, keys::getKeyRing, maintenance, metadata).addRoutes(http);
+    new CatalogueRoutes(plane, keys::getKeyRing, maintenance, metadata, downloads).addRoutes(http);
     FollowerRoutes followers = startFollowerRoutes(plane.getStore(), maintenance, http);
     JoinRateRoutes.addRoutes(http, plane, dataPlane);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
@@ -208,7 +209,6 @@ public final class Tracker implements AutoCloseable {
 
   private FollowerRoutes startFollowerRoutes(
       ControlStore store, CatalogueMaintenance maintenance, HttpService http) {
-    var downloads = new DownloadLimiter();
     var followers =
         new FollowerRoutes(config.clusterId(), store, keys::getKeyRing, maintenance, downloads);
     followers.addRoutes(http);

@@ -33,9 +33,6 @@ public record LocalFleet(LocalCluster cluster, List<CpuSet> cpuSets) implements 
 
   private static final double HEAP_MB_PER_VIEWER = 0.008;
 
-  /** A returning device is also a dormant peer in the shards of its cached titles. */
-  private static final double HEAP_MB_PER_DEVICE_VIEWER = 0.028;
-
   /** bin/sowatch sets it to the file of JVM options that it gives a tracker. */
   private static final String ARGUMENT_FILE_PROPERTY = "sowatch.tracker.argumentFile";
 
@@ -63,9 +60,7 @@ public record LocalFleet(LocalCluster cluster, List<CpuSet> cpuSets) implements 
     double viewersPerTracker = scenario.getViewerCount() / trackers.count();
     List<String> options = new ArrayList<>();
     double peakViewerCount = scenario.getPeakViewerCount() / trackers.count();
-    double heapMbPerViewer =
-        scenario.viewers().devices() == null ? HEAP_MB_PER_VIEWER : HEAP_MB_PER_DEVICE_VIEWER;
-    options.add("-Xmx" + (BASE_HEAP_MB + Math.round(heapMbPerViewer * peakViewerCount)) + "m");
+    options.add("-Xmx" + (BASE_HEAP_MB + Math.round(HEAP_MB_PER_VIEWER * peakViewerCount)) + "m");
     String argumentFile = System.getProperty(ARGUMENT_FILE_PROPERTY);
     if (argumentFile != null) {
       options.add("@" + argumentFile);

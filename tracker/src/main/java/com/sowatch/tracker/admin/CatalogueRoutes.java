@@ -3,6 +3,7 @@ package com.sowatch.tracker.admin;
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.RegistrationBatch;
 import com.sowatch.admin.TitleRecord;
@@ -29,17 +30,23 @@ import java.util.function.Supplier;
 
 /** The catalogue: its titles, and their registration and deletion. */
 public final class CatalogueRoutes {
+  /** About 32 kB. */
+  private static final int MAX_SMALL_ID_COUNT = 5_000;
+
   private final ControlStore store;
   private final Catalogue catalogue;
   private final Supplier<KeyRing> keyRing;
   private final CatalogueMaintenance maintenance;
   private final MetadataReplicator metadata;
+  private final DownloadLimiter downloads;
 
   public CatalogueRoutes(
       ControlPlane control,
       Supplier<KeyRing> keyRing,
       CatalogueMaintenance maintenance,
-      MetadataReplicator metadata) {
+      MetadataReplicator metadata,
+      DownloadLimiter downloads) {
+    this.downloads = downloads;
     this.metadata = metadata;
     this.keyRing = keyRing;
     store = control.getStore();
@@ -69,8 +76,8 @@ public final class CatalogueRoutes {
               ? catalogue.listRecords()
               : catalogue.listRecords(catalogue.resolveName(name));
         });
-    addJsonRoute(
-        http, "GET", "/v1/catalogue/unavailable-ids", Access.PUBLIC, this::listUnavailableIds);
+    Routes.addRoute(
+        http, "GET", "/v1/catalogue/unavailable-ids", Access.PUBLIC, this::sendUnavailableIds);
     addJsonRoute(
         http, "GET", WriteGuard.BASE_PATH, Access.ACCOUNT, _ -> WriteGuard.readBase(store));
   }
@@ -124,10 +131,23 @@ public final class CatalogueRoutes {
   }
 
   /** No viewer has the id 0, so its pass proves that the caller has the access keys. */
-  private Set<Integer> listUnavailableIds(HttpCall call) throws HttpError, InterruptedException {
+  private void sendUnavailableIds(HttpCall call) throws IOException, InterruptedException {
     Routes.checkFallbackCall(call, keyRing.get(), store);
-    Set<Integer> titleIds = new HashSet<>(catalogue.getUnavailableIds());
-    // After a restore, a withdrawal that the caller knows may be lost and not undone.
+    Set<Integer> lostIds = findLostWithdrawals(call);
+    call.checkClientConnected();
+    // Every title that was ever deleted is among them.
+    Set<Integer> unavailableIds = catalogue.getUnavailableIds();
+    DownloadLimiter.PageSender sender = () -> call.sendJson(Sets.union(unavailableIds, lostIds));
+    if (unavailableIds.size() <= MAX_SMALL_ID_COUNT) {
+      sender.sendPage();
+    } else {
+      downloads.sendPage(call, true, true, sender);
+    }
+  }
+
+  /** After a restore, a withdrawal that the caller knows may be lost and not undone. */
+  private Set<Integer> findLostWithdrawals(HttpCall call) throws InterruptedException {
+    Set<Integer> titleIds = new HashSet<>();
     String withdrawn = Objects.requireNonNullElse(call.getQueryParameter("withdrawn"), "");
     if (!withdrawn.isEmpty()) {
       for (var each : Splitter.on(',').withKeyValueSeparator('.').split(withdrawn).entrySet()) {

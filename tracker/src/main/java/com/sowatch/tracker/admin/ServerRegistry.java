@@ -27,7 +27,7 @@ record ServerRegistry(ControlStore store) {
   record Entry(Endpoint address, String group, long downEpochSecond) {}
 
   boolean isEmpty() {
-    return store.getValues(KEY_PREFIX).isEmpty();
+    return !store.hasValues(KEY_PREFIX);
   }
 
   /** Parses only the entries whose id passes {@code idFilter}. */

@@ -62,7 +62,8 @@ public final class CataloguePages {
     }
 
     public boolean isLarge() {
-      return !isLast() || page.records().size() > MAX_SMALL_PAGE_RECORD_COUNT;
+      return !isLast()
+          || page.records().size() + page.withdrawnEntries().size() > MAX_SMALL_PAGE_RECORD_COUNT;
     }
   }
 

@@ -147,6 +147,11 @@ public final class ControlStore implements AutoCloseable {
     return copy.getValues(prefix);
   }
 
+  /** Returns whether {@link #getValues} would return any, without copying them. */
+  public boolean hasValues(String prefix) {
+    return copy.hasValues(prefix);
+  }
+
   /** Returns about what the table takes of this tracker's heap. */
   public long estimateHeapBytes() {
     return copy.estimateHeapBytes();

@@ -88,6 +88,15 @@ final class ControlTable {
     return values;
   }
 
+  synchronized boolean hasValues(String prefix) {
+    for (Entry entry : entriesByKey.tailMap(prefix).values()) {
+      if (!entry.key.startsWith(prefix) || entry.value != null) {
+        return entry.key.startsWith(prefix);
+      }
+    }
+    return false;
+  }
+
   /** Applies {@code transaction} if its expectations hold, and returns whether they did. */
   synchronized boolean applyTransaction(Transaction transaction) {
     for (Map.Entry<String, Long> expected : transaction.expectedRevisions().entrySet()) {

@@ -35,6 +35,18 @@ class ControlTableTest {
   }
 
   @Test
+  void prefixHasValuesOnlyWithALiveKey() {
+    writeValue("servers/1", "a");
+    writeValue("servers/1", null);
+    writeValue("titles/1", "b");
+    assertThat(table.hasValues("servers/")).isFalse();
+
+    writeValue("servers/2", "c");
+
+    assertThat(table.hasValues("servers/")).isTrue();
+  }
+
+  @Test
   void pagedCopyConvergesWhileTheTableChanges() {
     var random = new Random(1);
     var copy = new ControlTable();
