@@ -330,7 +330,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/catalogue/versions:
     post:
-      summary: Return versions that the trackers have lost, so that they exceed them. Returns false if a signature is invalid, or the policy writes are from a cluster with another id or a later founding.
+      summary: Return versions that the trackers have lost, so that they exceed them. Returns false if the signature is invalid.
       x-access: account
       requestBody:
         required: true
@@ -719,6 +719,77 @@ paths:
         '200':
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/writes:
+    get:
+      summary: One page of each subject's latest write, for a follower's copy. An unknown position starts a snapshot.
+      x-access: account
+      parameters:
+        - {name: after, in: query, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  writes: {type: array, items: {$ref: '#/components/schemas/PolicyWrite'}}
+                  position: {type: string}
+                  is_snapshot: {type: boolean}
+                  is_last: {type: boolean}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      summary: Report writes that a snapshot lacks. Returns those that await the operator's decision.
+      x-access: account
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, maxItems: 200, items: {$ref: '#/components/schemas/PolicyWrite'}}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/PolicyWrite'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/lost-writes:
+    get:
+      summary: The reported policy writes and unverified revocations that await a decision.
+      parameters:
+        - {name: allow_stale, in: query, description: Answer without a quorum., schema: {type: boolean}}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    command: {type: string}
+                    kind: {type: string, enum: [lost, conflict, other_cluster, unverified]}
+                    is_in_force: {type: boolean}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/import:
+    post:
+      summary: Adopt up to 500 writes of the kind lost. Returns whether more remain.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: boolean}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/discard:
+    post:
+      summary: Drop the reported writes to up to 500 subjects. Returns whether more remain.
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/BaseRevision'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: boolean}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/policy/server-price:
     put:
@@ -1248,6 +1319,7 @@ components:
         sequence: {type: integer}
         is_current: {type: boolean}
         revocations: {type: [array, 'null'], items: {$ref: '#/components/schemas/Revocation'}}
+        pending_ids: {type: array, items: {type: string}, description: Unverified revocations that the follower keeps until the operator decides.}
         rejected_subjects: {type: array, items: {type: string}}
     Registration:
       type: object
@@ -1393,17 +1465,16 @@ components:
         map_version: {type: integer}
         routing_version: {type: integer}
         signature: {type: string}
-        policy_writes:
-          description: The Unix times of the latest writes to the policy, and the values of two levers.
-          type: object
-          properties:
-            time_ms: {type: integer}
-            peers_time_ms: {type: integer}
-            are_peers_enabled: {type: boolean}
-            rollout_time_ms: {type: integer}
-            rollout_percent: {type: integer}
+        policy_position: {type: string, description: The position of /v1/policy/writes after the latest write.}
+    PolicyWrite:
+      type: object
+      properties:
+        subject: {type: string, description: 'A field of the policy, and for a set an element.'}
+        value: {type: string, description: 'As JSON. For a set, whether it has the element.'}
+        version: {type: integer}
         founding_time_ms: {type: integer}
-        policy_signature: {type: string}
+        first_founding_time_ms: {type: integer}
+        signature: {type: string}
     Title:
       type: object
       properties:

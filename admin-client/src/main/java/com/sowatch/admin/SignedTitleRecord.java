@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param signature {@code [ORIGINS_DIGEST.]MAC}. The digest shows that the title has origins, also
  *     after a follower of an earlier release has dropped them
- * @param writeIds the title's latest writes, oldest first; empty if only releases up to dc6fd203
- *     have written it
+ * @param writeIds the title's {@link WriteIds}; empty if only releases up to dc6fd203 have written
+ *     it
  * @param origins null if the title has none, or if a follower has dropped them. They may be secret
  * @param isServed whether a server has had this successor of a replaced title. Not signed
  * @param keepsFile whether an import, and no command, has deleted or replaced the title. Servers
@@ -138,6 +138,6 @@ public record SignedTitleRecord(
     return record.entry().equals(other.record.entry())
         && (other.writeIds.isEmpty()
             ? record.equals(other.record)
-            : writeIds.contains(other.writeIds.getLast()));
+            : WriteIds.includesLast(writeIds, other.writeIds));
   }
 }

@@ -25,6 +25,7 @@ import com.sowatch.tracker.admin.JoinRateRoutes;
 import com.sowatch.tracker.admin.MonitoringRoutes;
 import com.sowatch.tracker.admin.NodeWarnings;
 import com.sowatch.tracker.admin.OriginHealth;
+import com.sowatch.tracker.admin.PolicyCopyRoutes;
 import com.sowatch.tracker.admin.PolicyRoutes;
 import com.sowatch.tracker.admin.ReportRoutes;
 import com.sowatch.tracker.admin.RevocationRoutes;
@@ -183,6 +184,7 @@ public final class Tracker implements AutoCloseable {
     new CatalogueRoutes(plane, keys::getKeyRing, maintenance, metadata, downloads).addRoutes(http);
     FollowerRoutes followers = startFollowerRoutes(plane.getStore(), maintenance, http);
     JoinRateRoutes.addRoutes(http, plane, dataPlane);
+    PolicyCopyRoutes.addRoutes(http, config.clusterId(), plane.getStore(), keys::getKeyRing);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
     addReportRoutes(plane, http);
     FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane, maps::getTopology));

@@ -100,7 +100,8 @@ public final class ClusterInitCommand implements Callable<Integer> {
 
   private static String describeLoss(BackupArchive.Summary summary) {
     return ("\n"
-            + "changes to the policy and the maps since %s are lost; repeat them\n"
+            + "changes to the policy and the maps since %s are lost; see `sowatch policy diff`,"
+            + " and repeat the rest\n"
             + "stop any tracker of the earlier cluster that still runs, since its writes are"
             + " lost too: %s")
         .formatted(Objects.toString(summary.time(), "the backup"), summary.trackerUrls());

@@ -58,6 +58,21 @@ public final class PolicyCommand {
     }
   }
 
+  @Command(name = "diff", description = "List the writes that only followers have, as commands.")
+  void listLostWrites(@Mixin AdminOptions admin, @Mixin OutputOptions output) throws IOException {
+    LostWriteCommands.listWrites(admin, output);
+  }
+
+  @Command(name = "import", description = "Adopt the writes that `diff` lists as lost.")
+  void importWrites(@Mixin AdminOptions admin, @Mixin OutputOptions output) throws IOException {
+    LostWriteCommands.resolveWrites("import", admin, output);
+  }
+
+  @Command(name = "discard", description = "Drop all writes that `diff` lists.")
+  void discardWrites(@Mixin AdminOptions admin, @Mixin OutputOptions output) throws IOException {
+    LostWriteCommands.resolveWrites("discard", admin, output);
+  }
+
   @Command(
       name = "drain-server",
       aliases = "block-peer",

@@ -97,6 +97,18 @@ class JwksTest {
   }
 
   @Test
+  void forgedTokensThatTripALowRateLimitOpenNoGrace() throws Exception {
+    assertLoginRejected(forgeToken());
+    assertLoginRejected(forgeToken());
+    provider.downStatus = 503;
+    provider.isDown = true;
+    assertThatThrownBy(() -> fetchCredential(forgeToken()))
+        .hasMessageContaining("jwks_url is failing");
+
+    assertLoginRejected(provider.issueExpiredToken("alice", 600));
+  }
+
+  @Test
   void silentConnectionIsNoOutage() throws Exception {
     assertLoginRejected(forgeToken());
     provider.silentPorts = List.copyOf(provider.clientPorts);

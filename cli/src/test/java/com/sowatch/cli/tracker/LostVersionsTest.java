@@ -4,15 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.FoundingClient;
-import com.sowatch.core.PeerPolicy;
-import com.sowatch.core.ShardPolicy;
 import com.sowatch.launcher.Directories;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -70,131 +67,6 @@ class LostVersionsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void lostRestrictionOfPeersReturnsUnlessTheOperatorHasDecidedSince(
-      boolean isDecided, @TempDir Path directory) throws Exception {
-    try (var single = new SingleTracker(directory, false)) {
-      Path backup = directory.resolve("backup.zip");
-      single.runner.runCommand("backup", backup);
-      single.runner.runCommand("policy", "peers", "off");
-      single.runner.runCommand("policy", "rollout", 10);
-      pollCatalogue(single);
-      single.emptyDisk();
-      assertThat(single.runner.runCommand("cluster", "init", "--from", backup))
-          .containsPattern("since \\d{4}-\\S+Z are lost");
-      single.waitUntilReady();
-      single.runner.runCommand("policy", "server-price", 3);
-      if (isDecided) {
-        single.runner.runCommand("policy", "peers", "on");
-      }
-
-      pollCatalogue(single);
-
-      await()
-          .atMost(TIMEOUT)
-          .untilAsserted(() ->
-              assertThat(single.client.getJson("/v1/policy", ShardPolicy.class).peers())
-                  .isEqualTo(new PeerPolicy(isDecided, 10)));
-      assertThat(single.client.getStatus().warnings())
-          .anyMatch(text -> text.contains("lost writes to the policy"));
-      single.runner.runCommand("policy", "rollout", 100);
-      pollCatalogue(single);
-      assertThat(single.client.getStatus().warnings())
-          .noneMatch(text -> text.contains("lost writes to the policy"));
-    }
-  }
-
-  @Test
-  void followerOfATestClusterDoesNotTurnPeersOff(@TempDir Path directory) throws Exception {
-    try (var single = new SingleTracker(directory, false)) {
-      Path backup = directory.resolve("backup.zip");
-      Path dataDirectory = directory.resolve("data");
-      Path productionDirectory = directory.resolve("production-data");
-      single.runner.runCommand("policy", "peers", "on");
-      single.runner.runCommand("backup", backup);
-      single.stopTracker();
-      Files.move(dataDirectory, productionDirectory);
-      single.startTracker();
-      single.runner.runCommand("cluster", "init", "--from", backup);
-      single.waitUntilReady();
-      single.runner.runCommand("policy", "peers", "off");
-      pollCatalogue(single);
-      long testVersion = new MapClient(single.client).getActiveVersion().version();
-      single.stopTracker();
-      Directories.deleteTree(dataDirectory);
-      Files.move(productionDirectory, dataDirectory);
-      single.startTracker();
-      single.waitUntilReady();
-
-      pollCatalogue(single);
-
-      // The rise of the map version shows that the follower has returned its record.
-      await()
-          .atMost(TIMEOUT)
-          .until(() -> new MapClient(single.client).getActiveVersion().version() > testVersion);
-      assertThat(single.client.getJson("/v1/policy", ShardPolicy.class).peers().isEnabled())
-          .isTrue();
-      assertThat(single.client.getStatus().warnings())
-          .noneMatch(text -> text.contains("lost writes to the policy"));
-    }
-  }
-
-  @Test
-  @ExpectedFailure("drill-policy")
-  void followerOfAnOlderTestClusterDoesNotTurnPeersOff(@TempDir Path directory) throws Exception {
-    try (var single = new SingleTracker(directory, false)) {
-      single.runner.runCommand("policy", "peers", "off");
-      pollCatalogue(single);
-      single.emptyDisk();
-      single.foundCluster();
-      single.waitUntilReady();
-
-      pollCatalogue(single);
-
-      assertThat(single.client.getJson("/v1/policy", ShardPolicy.class).peers().isEnabled())
-          .isTrue();
-    }
-  }
-
-  @Test
-  @ExpectedFailure("lost-policy")
-  void laterLostWriteReplacesAnEarlierOneThatReturnedFirst(@TempDir Path directory)
-      throws Exception {
-    try (var single = new SingleTracker(directory, false)) {
-      Path backup = directory.resolve("backup.zip");
-      single.runner.runCommand("backup", backup);
-      single.runner.runCommand("policy", "rollout", 10);
-      pollCatalogue(single, "server-2", "old-copy.gz");
-      single.runner.runCommand("policy", "rollout", 50);
-      pollCatalogue(single);
-      single.restoreBackup(backup);
-
-      pollCatalogue(single, "server-2", "old-copy.gz");
-      pollCatalogue(single);
-
-      assertThat(single.client.getJson("/v1/policy", ShardPolicy.class).peers().rolloutPercent())
-          .isEqualTo(50);
-    }
-  }
-
-  @Test
-  @ExpectedFailure("lost-policy")
-  void writesAfterTheBackupOutlastARestore(@TempDir Path directory) throws Exception {
-    try (var single = new SingleTracker(directory, false)) {
-      Path backup = directory.resolve("backup.zip");
-      single.runner.runCommand("backup", backup);
-      single.runner.runCommand("policy", "server-price", 3);
-      pollCatalogue(single);
-
-      single.restoreBackup(backup);
-      single.waitUntilReady();
-      pollCatalogue(single);
-
-      assertThat(single.client.getJson("/v1/policy", ShardPolicy.class).serverPrice()).isEqualTo(3);
-    }
-  }
-
   @Test
   @ExpectedFailure("leftover-writes")
   void clusterWhoseBackupWasRestoredElsewhereRefusesWrites(
@@ -229,15 +101,19 @@ class LostVersionsTest {
     }
   }
 
-  private static void pollCatalogue(SingleTracker single) {
+  static void pollCatalogue(SingleTracker single) {
     pollCatalogue(single, "server-1", "copy.gz");
   }
 
-  private static void pollCatalogue(SingleTracker single, String followerId, String fileName) {
+  static void pollCatalogue(SingleTracker single, String followerId, String fileName) {
     try (var follower =
         new CatalogueFollower(single.client, followerId, single.directory.resolve(fileName))) {
       follower.startPolling(TIMEOUT);
       await().atMost(TIMEOUT).until(follower::isCurrent);
+      // The start of another poll shows that the first one has ended.
+      long pollNumber = follower.getStartedPollNumber();
+      follower.requestPoll(TIMEOUT);
+      await().atMost(TIMEOUT).until(() -> follower.isConfirmedAfter(pollNumber));
     }
   }
 

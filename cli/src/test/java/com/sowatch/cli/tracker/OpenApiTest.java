@@ -362,6 +362,12 @@ class OpenApiTest {
 
   private void callPolicyRoutes() throws Exception {
     callRoute("PUT /v1/policy/server-price", "{'server_price':2.5}");
+    JsonNode write =
+        Json.MAPPER.readTree(callRoute("GET /v1/policy/writes?after=", "")).at("/writes/0");
+    callRoute(
+        "POST /v1/policy/writes",
+        "[" + write.toString().replace("server_price", "traversal") + "]");
+    callRoutes("GET /v1/policy/lost-writes", "POST /v1/policy/import", "POST /v1/policy/discard");
     callRoute("PUT /v1/policy/traversal", "{'traversal':'on'}");
     callRoute("PUT /v1/policy/copy-budget", "{'copy_budget_percent':0}");
     callRoute("PUT /v1/policy/peers", "{'is_enabled':true}");

@@ -7,7 +7,8 @@ import com.sowatch.admin.Revocation;
 import com.sowatch.admin.RevocationPoll;
 import com.sowatch.admin.RevocationStatus;
 import com.sowatch.admin.RevocationUpdate;
-import com.sowatch.testing.ExpectedFailure;
+import com.sowatch.server.catalogue.RevocationFollower;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,7 +57,66 @@ class ReturnedRevocationTest {
   }
 
   @Test
-  @ExpectedFailure("returned-revocation")
+  void revocationAfterAnUndoAndARestartReturns(@TempDir Path directory) throws Exception {
+    try (var single = new SingleTracker(directory, false)) {
+      Path backup = directory.resolve("backup.zip");
+      single.runner.runCommand("subject", "revoke", "alice", "--undo");
+      single.runner.runCommand("backup", backup);
+      single.stopTracker();
+      single.startTracker();
+      single.waitUntilReady();
+      single.runner.runCommand("subject", "revoke", "alice", "--wait=0");
+      List<Revocation> lost =
+          single.client.pollRevocations(new RevocationPoll("", false, List.of())).revocations();
+      single.restoreBackup(backup);
+
+      var update = single.client.pollRevocations(new RevocationPoll("", false, lost));
+
+      assertThat(update.revocations()).extracting(Revocation::subject).containsExactly("alice");
+    }
+  }
+
+  @Test
+  void followerKeepsARevocationOfARemovedKeyUntilTheOperatorDecides(@TempDir Path directory)
+      throws Exception {
+    Path file = directory.resolve("copy.gz");
+    try (var lost = new SingleTracker(Files.createDirectory(directory.resolve("lost")), false)) {
+      for (String subject : List.of("repeated", "undone", "discarded")) {
+        lost.runner.runCommand("subject", "revoke", subject, "--wait=0");
+      }
+      try (var follower = RevocationFollower.start(lost.client, file)) {
+        await().atMost(LoginFixture.TIMEOUT).until(follower::isCurrent);
+      }
+    }
+    try (var single = new SingleTracker(directory, false);
+        var follower = RevocationFollower.start(single.client, file)) {
+      await().atMost(LoginFixture.TIMEOUT).until(follower::isCurrent);
+      assertThat(follower.getSubjects().containsSubject("discarded")).isTrue();
+      assertThat(single.runner.runCommand("policy", "diff"))
+          .contains("sowatch subject revoke -- discarded");
+      assertThat(single.client.getStatus().warnings())
+          .anyMatch(text -> text.contains("revocations"));
+      assertThat(single.client.getJson("/v1/revocations", RevocationStatus.class).subjects())
+          .isEmpty();
+
+      single.runner.runCommand("subject", "revoke", "repeated", "--wait=0");
+      single.runner.runCommand("subject", "revoke", "undone", "--undo");
+      await()
+          .atMost(LoginFixture.TIMEOUT)
+          .until(() -> !follower.getSubjects().containsSubject("undone"));
+      assertThat(follower.getSubjects().containsSubject("discarded")).isTrue();
+      single.runner.runCommand("policy", "discard");
+
+      await()
+          .atMost(LoginFixture.TIMEOUT)
+          .until(() -> !follower.getSubjects().containsSubject("discarded"));
+      assertThat(follower.getSubjects().containsSubject("repeated")).isTrue();
+      assertThat(single.client.getStatus().warnings())
+          .noneMatch(text -> text.contains("revocations"));
+    }
+  }
+
+  @Test
   void undoOutlastsARestartOfAllTrackers(@TempDir Path directory) throws Exception {
     try (var single = new SingleTracker(directory, false)) {
       Path backup = directory.resolve("backup.zip");

@@ -96,7 +96,7 @@ class RevocationTest {
     assertThat(fetchStatus().restoredSubjects()).isEmpty();
 
     var forged = new RevocationPoll("", false, List.of(new Revocation("1", "other", "forged")));
-    assertThat(single.client.pollRevocations(forged).rejectedSubjects()).containsExactly("other");
+    assertThat(single.client.pollRevocations(forged).pendingIds()).containsExactly("1");
     assertThat(fetchStatus().subjects()).containsExactly("early", "late");
   }
 

@@ -9,6 +9,7 @@ import com.sowatch.protocol.io.Json;
 import com.sowatch.protocol.io.ServiceRequests;
 import com.sowatch.protocol.io.Urls;
 import com.sowatch.protocol.tls.ClientTls;
+import com.sowatch.server.account.JwksSchedule.Outcome;
 import com.sowatch.server.catalogue.StoredCopy;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.runtime.MonotonicClock;
@@ -40,29 +41,10 @@ import org.slf4j.LoggerFactory;
 final class JwksCache implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(JwksCache.class);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(60);
-
-  /** An expired token causes a fetch only if the latest one is older. */
-  private static final int MAX_RESULT_AGE_MS = 15_000;
-
-  /** Anyone can request a fetch, with a forged token. More a minute are spaced further apart. */
-  private static final int MAX_ORDINARY_FETCH_COUNT = 5;
-
-  private static final int RATE_WINDOW_MS = 60_000;
-  private static final Duration MIN_FETCH_SPACING = Duration.ofSeconds(1);
-  private static final Duration THROTTLED_FETCH_SPACING = Duration.ofSeconds(6);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
 
   private record StoredKeys(URI url, String jwks) {}
-
-  private enum Outcome {
-    FETCHED,
-    /** No proof of an outage: a 429, or a failure after enough fetches to trip a rate limit. */
-    INCONCLUSIVE,
-    OUTAGE
-  }
-
-  private record Result(Outcome outcome, long timeMs) {}
 
   private final URI url;
   private final SSLContext tlsContext;
@@ -73,11 +55,9 @@ final class JwksCache implements AutoCloseable {
   private final CountDownLatch firstRefresh = new CountDownLatch(1);
   private volatile CountDownLatch nextRefresh = firstRefresh;
   private volatile JWKSet keys = new JWKSet();
-  private volatile Result result = new Result(Outcome.FETCHED, MonotonicClock.readMs());
+  private final JwksSchedule schedule = new JwksSchedule(MonotonicClock.readMs());
 
   // Owned by the fetching thread.
-  private final List<Long> successTimesMs = new ArrayList<>();
-  private Duration retryDelay = Duration.ZERO;
   private @Nullable HttpClient client;
 
   private JwksCache(LoginConfig config, @Nullable Path storedCopy) throws IOException {
@@ -109,21 +89,22 @@ final class JwksCache implements AutoCloseable {
 
   /** Returns whether the latest fetch failed. */
   boolean isFailing() {
-    return result.outcome != Outcome.FETCHED;
+    return schedule.getOutcome() != Outcome.FETCHED;
   }
 
-  /** Returns whether the provider is down, by a fetch within {@link #MAX_RESULT_AGE_MS}. */
+  /** Returns whether the provider is down, by a recent fetch. */
   boolean detectOutage() throws InterruptedException {
     firstRefresh.await();
-    if (MonotonicClock.readMs() - result.timeMs > MAX_RESULT_AGE_MS) {
+    if (schedule.isOutcomeStale(MonotonicClock.readMs())) {
       refreshKeys();
     }
-    return result.outcome == Outcome.OUTAGE;
+    return schedule.getOutcome() == Outcome.OUTAGE;
   }
 
   /**
    * Fetches the keys again, and returns whether that succeeded. After a failure it returns false at
-   * once, so that an outage holds no request.
+   * once, so that an outage holds no request. While forged tokens have emptied the schedule's
+   * bucket, it returns true at once.
    */
   boolean refreshKeys() throws InterruptedException {
     CountDownLatch refresh = nextRefresh;
@@ -133,7 +114,9 @@ final class JwksCache implements AutoCloseable {
     if (isFailing()) {
       return false;
     }
-    refresh.await();
+    if (schedule.getNextFetchMs() - MonotonicClock.readMs() <= JwksSchedule.THROTTLED_SPACING_MS) {
+      refresh.await();
+    }
     return !isFailing();
   }
 
@@ -153,25 +136,20 @@ final class JwksCache implements AutoCloseable {
         CountDownLatch refresh = nextRefresh;
         nextRefresh = new CountDownLatch(1);
         try {
-          result = new Result(updateKeys(), MonotonicClock.readMs());
+          updateKeys();
         } finally {
           refresh.countDown();
         }
-        if (isFailing()) {
-          Thread.sleep(Comparators.max(THROTTLED_FETCH_SPACING, retryDelay));
-        } else {
-          Duration spacing =
-              countRecentSuccesses() < MAX_ORDINARY_FETCH_COUNT
-                  ? MIN_FETCH_SPACING
-                  : THROTTLED_FETCH_SPACING;
-          Thread.sleep(spacing);
+        long spacingMs = Math.max(0, schedule.getNextFetchMs() - MonotonicClock.readMs());
+        Thread.sleep(spacingMs);
+        if (!isFailing()) {
           var _ =
               refreshRequests.tryAcquire(
-                  REFRESH_INTERVAL.minus(spacing).toMillis(), TimeUnit.MILLISECONDS);
+                  REFRESH_INTERVAL.toMillis() - spacingMs, TimeUnit.MILLISECONDS);
         }
       }
     } catch (InterruptedException e) {
-      result = new Result(Outcome.INCONCLUSIVE, MonotonicClock.readMs());
+      schedule.recordRateLimit(0, MonotonicClock.readMs()); // No caller waits again.
       nextRefresh.countDown();
       if (client != null) {
         client.shutdownNow();
@@ -179,27 +157,18 @@ final class JwksCache implements AutoCloseable {
     }
   }
 
-  private int countRecentSuccesses() {
-    long minTimeMs = MonotonicClock.readMs() - RATE_WINDOW_MS;
-    successTimesMs.removeIf(timeMs -> timeMs < minTimeMs);
-    return successTimesMs.size();
-  }
-
-  private Outcome updateKeys() throws InterruptedException {
-    boolean isRateLimited = countRecentSuccesses() > MAX_ORDINARY_FETCH_COUNT;
-    retryDelay = Duration.ZERO;
+  private void updateKeys() throws InterruptedException {
+    Duration retryDelay = null;
     try {
       HttpResponse<String> response = fetchDocument();
       if (response.statusCode() != 200) {
         if (response.statusCode() == 429) {
-          isRateLimited = true;
           retryDelay = readRetryDelay(response);
         }
         throw new IOException("HTTP status " + response.statusCode());
       }
       storeKeys(parseKeys(response.body()));
-      successTimesMs.add(MonotonicClock.readMs());
-      return Outcome.FETCHED;
+      schedule.recordSuccess(MonotonicClock.readMs());
     } catch (IOException | ParseException | RuntimeException e) {
       if (!thread.isInterrupted() && throttle.tryAcquire()) {
         LOGGER.warn(
@@ -210,7 +179,11 @@ final class JwksCache implements AutoCloseable {
                 ? ServiceRequests.describeFailure(failure)
                 : e.getMessage());
       }
-      return isRateLimited ? Outcome.INCONCLUSIVE : Outcome.OUTAGE;
+      if (retryDelay == null) {
+        schedule.recordFailure(MonotonicClock.readMs());
+      } else {
+        schedule.recordRateLimit(retryDelay.toMillis(), MonotonicClock.readMs());
+      }
     }
   }
 

@@ -78,6 +78,7 @@ public final class CatalogueFollower implements AutoCloseable {
   private final CatalogueDownloader downloader;
   private final PollBackoff backoff = new PollBackoff();
   private final VersionWitness witness;
+  private final PolicyFollower policy;
   private final DivergenceReporter reporter;
   private CatalogueCopy savedCopy;
   private long resigningMs = Long.MAX_VALUE;
@@ -100,6 +101,7 @@ public final class CatalogueFollower implements AutoCloseable {
     answerMs = clockMs.getAsLong();
     reporter = new DivergenceReporter(admin, followerId);
     witness = new VersionWitness(admin, storedCopy);
+    policy = new PolicyFollower(admin, storedCopy);
     file = storedCopy == null ? null : CatalogueFile.createCopy(storedCopy);
     CatalogueFile.Content content = file == null ? null : file.readOrQuarantine();
     savedCopy = new CatalogueCopy(Objects.requireNonNullElse(content, CatalogueFile.Content.EMPTY));
@@ -270,8 +272,11 @@ public final class CatalogueFollower implements AutoCloseable {
     if (isResigningDue(update)) {
       fetchUpdate(null);
     }
+    boolean hasPolicyBacklog = policy.followPolicy(update, clockMs.getAsLong());
     // The next poll confirms the new position.
-    return reporter.hasBacklog() || !Objects.equals(position, getCopy().getContent().position())
+    return hasPolicyBacklog
+            || reporter.hasBacklog()
+            || !Objects.equals(position, getCopy().getContent().position())
         ? MAX_RETRY_INTERVAL_MS
         : MAX_POLL_INTERVAL_MS;
   }
@@ -395,6 +400,7 @@ public final class CatalogueFollower implements AutoCloseable {
 
   private void saveRecords(Consumer<StoredCopy<?>> flush) {
     witness.saveVersions(flush);
+    policy.saveWrites(flush);
     CatalogueCopy latest = getCopy();
     if (file != null) {
       if (!latest.equals(savedCopy)) {

@@ -10,6 +10,7 @@ import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRecord.State;
+import com.sowatch.admin.WriteIds;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -240,7 +241,7 @@ public final class EffectiveRecords {
     return deletion.record().state() == State.DELETED
         && deletion.record().deletionEpochSecond() == 0
         && !Collections.disjoint(deletion.writeIds(), title.writeIds())
-        && !title.writeIds().contains(deletion.writeIds().getLast());
+        && !WriteIds.includesLast(title.writeIds(), deletion.writeIds());
   }
 
   /** Takes the more restrictive state, and a replacement from either record of one title. */

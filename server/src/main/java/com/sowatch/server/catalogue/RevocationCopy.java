@@ -24,7 +24,8 @@ final class RevocationCopy {
   /**
    * The stored form.
    *
-   * @param version empty unless {@code revocations} are exactly those of a current tracker
+   * @param version empty unless {@code revocations} are those of a current tracker, and any that
+   *     await the operator's decision
    * @param states revocations that the list lacks, and undos; null in a file of release 0.4.0
    * @param endedIds the latest revocations that the trackers have ended, oldest first; null
    *     likewise

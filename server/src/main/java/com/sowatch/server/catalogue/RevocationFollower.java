@@ -53,6 +53,7 @@ public final class RevocationFollower implements AutoCloseable {
   private volatile Runnable storageListener = () -> {};
 
   // Owned by the polling thread.
+  private final PollBackoff backoff = new PollBackoff();
   private String checkedVersion = "";
 
   private RevocationFollower(AdminClient admin, @Nullable Path catalogueFile) {
@@ -149,10 +150,13 @@ public final class RevocationFollower implements AutoCloseable {
     try {
       while (true) {
         Content previous = copy.content;
+        long minDelayMs = 0;
         try {
           pollRevocations();
+          backoff.recordSuccess();
           firstUpdate.countDown();
         } catch (IOException | RuntimeException e) {
+          minDelayMs = backoff.computeDelayMs(e);
           if (!thread.isInterrupted() && throttle.tryAcquire()) {
             LOGGER.warn("Cannot learn of revoked subjects: {}", e.getMessage());
           }
@@ -161,10 +165,11 @@ public final class RevocationFollower implements AutoCloseable {
         if (file != null) {
           file.startFlush();
         }
-        Thread.sleep(
+        int delayMs =
             isChanged || firstUpdate.getCount() > 0
                 ? SHORT_POLL_INTERVAL_MS
-                : ThreadLocalRandom.current().nextInt(MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS));
+                : ThreadLocalRandom.current().nextInt(MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS);
+        Thread.sleep(Math.max(delayMs, minDelayMs));
       }
     } catch (InterruptedException e) {
       LOGGER.debug("The polls of the revocations have ended");
@@ -203,27 +208,34 @@ public final class RevocationFollower implements AutoCloseable {
     long sequence = Math.max(known.sequence(), update.sequence());
     updateCopy(old -> old.replaceList("", sequence, List.copyOf(union.values())));
     if (update.isCurrent()) {
+      Set<String> pendingIds = new HashSet<>();
       for (List<Revocation> batch : Lists.partition(missing, RevocationPoll.MAX_MISSING_COUNT)) {
-        returnRevocations(batch);
+        pendingIds.addAll(returnRevocations(batch));
+      }
+      // The operator's decision changes the version, and they are then returned again.
+      if (pendingIds.size() == missing.size()) {
+        updateCopy(old ->
+            old.replaceList(update.version(), update.sequence(), List.copyOf(union.values())));
       }
     }
   }
 
-  /** Drops those of {@code batch} that the trackers do not restore. */
-  private void returnRevocations(List<Revocation> batch) throws IOException {
+  /** Drops those of {@code batch} that have ended, and returns the ids that await a decision. */
+  private List<String> returnRevocations(List<Revocation> batch) throws IOException {
     RevocationUpdate update = admin.pollRevocations(new RevocationPoll("", false, batch));
     if (!update.isCurrent()) {
-      return;
+      return List.of();
     }
     if (!update.rejectedSubjects().isEmpty()) {
-      LOGGER.error(
-          "These revocations end, because they are of another cluster_id or a removed key; repeat"
-              + " `sowatch subject revoke` for those that apply: {}",
+      LOGGER.warn(
+          "These revocations of another cluster_id or a removed key end: {}",
           update.rejectedSubjects());
     }
     Set<String> endedIds = new HashSet<>(Lists.transform(batch, Revocation::id));
     Objects.requireNonNull(update.revocations()).forEach(each -> endedIds.remove(each.id()));
+    update.pendingIds().forEach(endedIds::remove);
     updateCopy(old -> old.endRevocations(endedIds));
+    return update.pendingIds();
   }
 
   /** The trackers only mark these for the operator, since a follower must end no revocation. */

@@ -30,8 +30,10 @@ final class VersionWitness {
     latest = file == null ? null : file.readContent();
   }
 
-  /** Keeps versions that exceed {@code current} until trackers have raised theirs. */
-  void mergeVersions(ReachedVersions current) {
+  /** Keeps versions that exceed {@code received} until trackers have raised theirs. */
+  void mergeVersions(ReachedVersions received) {
+    var current =
+        new ReachedVersions(received.mapVersion(), received.routingVersion(), received.signature());
     try {
       if (current.equals(latest)
           || (latest != null && latest.exceeds(current) && returnVersions(latest))) {

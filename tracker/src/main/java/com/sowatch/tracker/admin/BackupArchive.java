@@ -46,6 +46,7 @@ public final class BackupArchive {
   static final long MAX_EXTRACTED_BYTES = 256L << 30;
 
   private static final String TIME_ENTRY_NAME = "time";
+  private static final int MAX_TIME_BYTES = 64;
   private static final Pattern ENTRY_NAME =
       Pattern.compile(
           "control-table\\.gz|maps/\\d{1,18}(\\.snapshot|\\.delta|-[0-9a-f]{1,16}\\.staged)"
@@ -84,16 +85,25 @@ public final class BackupArchive {
   /** Throws {@link IOException} if {@code archive} is truncated. */
   public static Summary readSummary(Path archive) throws IOException {
     try (FileSystem entries = FileSystems.newFileSystem(archive)) {
-      Path timeFile = entries.getPath(TIME_ENTRY_NAME);
       var table = new ControlBackup(entries.getPath(ControlBackup.FILE_NAME));
       return new Summary(
           table.getFoundingId(),
           table.listOriginTitleNames(digest ->
               !Files.exists(entries.getPath(formatEntryName(MetadataFile.forManifest(digest))))),
-          Files.exists(timeFile) ? Instant.parse(Files.readString(timeFile)) : null,
+          readTime(entries.getPath("")),
           table.listTrackerUrls());
-    } catch (ProviderNotFoundException | ZipException | DateTimeParseException e) {
+    } catch (ProviderNotFoundException | ZipException e) {
       throw new IOException("the file is not a complete ZIP archive", e);
+    }
+  }
+
+  /** Returns {@link Summary#time} of the archive that is extracted in {@code directory}. */
+  static @Nullable Instant readTime(Path directory) throws IOException {
+    Path file = directory.resolve(TIME_ENTRY_NAME);
+    try {
+      return Files.exists(file) ? Instant.parse(Files.readString(file)) : null;
+    } catch (DateTimeParseException e) {
+      throw new IOException("the entry " + TIME_ENTRY_NAME + " is not a time", e);
     }
   }
 
@@ -164,6 +174,8 @@ public final class BackupArchive {
       if (ENTRY_NAME.matcher(entry.getName()).matches()) {
         Files.copy(
             content, directory.resolve(entry.getName()), StandardCopyOption.REPLACE_EXISTING);
+      } else if (entry.getName().equals(TIME_ENTRY_NAME)) {
+        Files.write(directory.resolve(TIME_ENTRY_NAME), content.readNBytes(MAX_TIME_BYTES));
       }
     }
     return names;

@@ -177,7 +177,10 @@ public final class BackupRoutes {
       throw new HttpError(503, "tracker " + control.getNodeId() + " cannot store the backup: " + e);
     }
     try {
-      var table = new ControlBackup(stagingDirectory.resolve(ControlBackup.FILE_NAME));
+      var table =
+          new ControlBackup(
+              stagingDirectory.resolve(ControlBackup.FILE_NAME),
+              BackupArchive.readTime(stagingDirectory));
       var mapBackup = new MapBackup(stagingDirectory.resolve(MapBackup.DIRECTORY_NAME), table);
       return new ClusterFounder.Backup(
           table,

@@ -93,7 +93,7 @@ public final class FollowerRoutes {
         Access.ACCOUNT,
         call ->
             LostVersions.mergeVersions(
-                store, call.readJson(ReachedVersions.class), createSigner(), clusterId));
+                store, call.readJson(ReachedVersions.class), createSigner()));
     addJsonRoute(
         http,
         "POST",

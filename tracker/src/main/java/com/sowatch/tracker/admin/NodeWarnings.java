@@ -2,7 +2,7 @@ package com.sowatch.tracker.admin;
 
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.Layout;
-import com.sowatch.tracker.control.LostPolicy;
+import com.sowatch.tracker.control.LostWrites;
 import com.sowatch.tracker.control.NodeRpc;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,7 +46,7 @@ public final class NodeWarnings {
             Stream.concat(
                 Stream.of(
                         control.getStore().getFeatureVersion().findObstacle(),
-                        LostPolicy.findWarning(control.getStore()))
+                        new LostWrites(control.getStore()).findWarning())
                     .flatMap(Stream::ofNullable),
                 Stream.ofNullable(describeRestoredRevocations())),
             control.getRpc().callNodes(nodeIds, LIST, true).entrySet().stream()

@@ -10,39 +10,29 @@ import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
-import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
-import com.sowatch.tracker.control.LostPolicy;
+import com.sowatch.tracker.control.PolicyLever;
+import com.sowatch.tracker.control.PolicyLog;
 import com.sowatch.tracker.control.Setting;
-import com.sowatch.tracker.control.WriteGuard;
 import com.sowatch.tracker.map.MapService;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonPointer;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The operator's levers. PUT adds to one of the policy's sets, and DELETE removes from it. */
 public final class PolicyRoutes {
-  /** The whole policy is one value of the control table. */
-  private static final int MAX_SET_SIZE = 20_000;
-
-  private static final String SUBJECT_PREFIX = "policy/";
-
   private final ControlPlane control;
   private final MapService maps;
   private final ControlStore store;
   private final Setting<ShardPolicy> policy;
+  private final PolicyLog log;
   private final Catalogue catalogue;
   private final FleetMonitor fleet;
 
@@ -103,6 +93,7 @@ public final class PolicyRoutes {
     this.maps = maps;
     policy = control.getPolicy();
     store = control.getStore();
+    log = new PolicyLog(store);
     catalogue = new Catalogue(store);
   }
 
@@ -113,32 +104,35 @@ public final class PolicyRoutes {
     addValueRoute(
         http,
         "server-price",
-        "server_price",
+        PolicyLever.SERVER_PRICE,
         call -> call.readJson(PriceRequest.class).serverPrice);
     addValueRoute(
-        http, "traversal", "traversal", call -> call.readJson(TraversalRequest.class).traversal);
+        http,
+        "traversal",
+        PolicyLever.TRAVERSAL,
+        call -> call.readJson(TraversalRequest.class).traversal);
     addValueRoute(
         http,
         "copy-budget",
-        "copy_budget_percent",
+        PolicyLever.COPY_BUDGET,
         call -> call.readJson(CopyBudgetRequest.class).copyBudgetPercent);
     addValueRoute(
-        http, "peers", LostPolicy.PEERS_FIELD, call -> call.readJson(PeersRequest.class).isEnabled);
+        http, "peers", PolicyLever.PEERS, call -> call.readJson(PeersRequest.class).isEnabled);
     addValueRoute(
         http,
         "rollout",
-        LostPolicy.ROLLOUT_FIELD,
+        PolicyLever.ROLLOUT,
         call -> call.readJson(RolloutRequest.class).rolloutPercent);
     addSetRoutes(
         http,
         "server-only-titles/{name}",
-        "peers/server_only_titles",
+        PolicyLever.SERVER_ONLY_TITLES,
         call -> catalogue.resolveName(call.getPathParameter("name")),
         (_, name) -> checkTitleName(name));
     addSetRoutes(
         http,
         "excluded-sources/{id}",
-        "excluded_source_ids",
+        PolicyLever.EXCLUDED_SOURCES,
         PolicyRoutes::parseSourceId,
         this::checkSourceId);
     addWithdrawalRoute(http, "PUT", TitleRecord.State.WITHDRAWN);
@@ -146,14 +140,14 @@ public final class PolicyRoutes {
     addSetRoutes(
         http,
         "server-only-isps/{name}",
-        "server_only_isps",
+        PolicyLever.SERVER_ONLY_ISPS,
         call -> call.getPathParameter("name"),
         (call, name) ->
             checkMapName(call, name, "ISP", Topology::getIspName, ShardPolicy::serverOnlyIsps));
     addSetRoutes(
         http,
         "drained-groups/{name}",
-        "drained_group_names",
+        PolicyLever.DRAINED_GROUPS,
         call -> call.getPathParameter("name"),
         (call, name) ->
             checkMapName(
@@ -161,16 +155,15 @@ public final class PolicyRoutes {
   }
 
   private void addValueRoute(
-      HttpService http, String pattern, String field, Routes.JsonHandler valueParser) {
+      HttpService http, String pattern, PolicyLever lever, Routes.JsonHandler valueParser) {
     addWriteRoute(
         http,
         "PUT",
         "/v1/policy/" + pattern,
         store,
-        (call, guard) -> {
-          Object value = valueParser.computeBody(call);
-          return updateField(guard, field, field, _ -> value);
-        });
+        (call, guard) ->
+            describePolicy(
+                log.writeValue(guard, lever.field, Json.toText(valueParser.computeBody(call)))));
   }
 
   private void addWithdrawalRoute(HttpService http, String method, TitleRecord.State state) {
@@ -196,7 +189,7 @@ public final class PolicyRoutes {
   private void addSetRoutes(
       HttpService http,
       String pattern,
-      String field,
+      PolicyLever lever,
       Function<HttpCall, String> elementParser,
       ElementCheck check) {
     for (String method : List.of("PUT", "DELETE")) {
@@ -207,62 +200,20 @@ public final class PolicyRoutes {
           store,
           (call, guard) -> {
             String text = elementParser.apply(call);
-            String subject = field + "/" + text;
+            String subject = lever.formatSubject(text);
             try {
               check.checkElement(call, text);
             } catch (HttpError e) {
               // The element may be unknown only since an earlier attempt of this request.
-              if (e.getStatus() != 404 || !policy.hasCommitted(guard, SUBJECT_PREFIX + subject)) {
+              if (e.getStatus() != 404
+                  || !policy.hasCommitted(guard, PolicyLog.formatGuardSubject(subject))) {
                 throw e;
               }
             }
-            JsonNode element = Json.MAPPER.valueToTree(text);
-            return updateField(
-                guard, subject, field, old -> changeSet(field, old, element, method.equals("PUT")));
+            return describePolicy(
+                log.writeValue(guard, subject, Boolean.toString(method.equals("PUT"))));
           });
     }
-  }
-
-  /** Changes the value at the path {@code field} of the policy's JSON form, for every lever. */
-  private ShardPolicy updateField(
-      WriteGuard guard, String subject, String field, Function<JsonNode, Object> change)
-      throws InterruptedException {
-    return describePolicy(
-        store.runTransaction(draft -> {
-          if (!draft.claimSubject(guard, SUBJECT_PREFIX + subject)) {
-            return policy.applyChange(draft, old -> old);
-          }
-          ShardPolicy changed = policy.applyChange(draft, old -> changeField(old, field, change));
-          LostPolicy.recordWrite(draft, field, changed.peers());
-          return changed;
-        }));
-  }
-
-  private static ShardPolicy changeField(
-      ShardPolicy old, String field, Function<JsonNode, Object> change) {
-    ObjectNode tree = Json.MAPPER.valueToTree(old);
-    JsonPointer path = JsonPointer.compile("/" + field);
-    tree.withObject(path.head())
-        .set(
-            path.last().getMatchingProperty(),
-            Json.MAPPER.valueToTree(change.apply(tree.requiredAt(path))));
-    try {
-      return Json.MAPPER.treeToValue(tree, ShardPolicy.class);
-    } catch (JacksonException e) {
-      throw new IllegalArgumentException(Json.describeError(e), e);
-    }
-  }
-
-  private static Set<JsonNode> changeSet(
-      String field, JsonNode old, JsonNode element, boolean isAdded) {
-    Set<JsonNode> elements = new HashSet<>(old.values());
-    if (isAdded) {
-      elements.add(element);
-    } else {
-      elements.remove(element);
-    }
-    Arguments.checkRange("the size of " + field, elements.size(), 0, MAX_SET_SIZE);
-    return elements;
   }
 
   private static String parseSourceId(HttpCall call) {

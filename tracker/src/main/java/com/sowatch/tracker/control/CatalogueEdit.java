@@ -7,6 +7,7 @@ import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleNames;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
+import com.sowatch.admin.WriteIds;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.content.TitleOrigins;
@@ -14,7 +15,6 @@ import com.sowatch.protocol.io.Json;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -76,10 +76,15 @@ final class CatalogueEdit {
     draft.getValue(Transaction.EPOCH_KEY); // The transaction commits only in this epoch.
     epoch = ControlTable.getEpoch(table.getRevision());
     String head = draft.getValue(CatalogueIndex.HEAD_KEY);
+    long sequence =
+        head == null ? 1 : Json.MAPPER.readValue(head, CataloguePosition.class).sequence() + 1;
+    // It also commits only in this term. A leader of release dc6fd203 records no term.
+    draft.getValue(TermOpening.TERM_KEY);
+    Long termId = TermHistory.findTermId(table);
     position =
         new CataloguePosition(
-            head == null ? 1 : Json.MAPPER.readValue(head, CataloguePosition.class).sequence() + 1,
-            AdminClient.createRequestId());
+            sequence,
+            termId == null ? AdminClient.createRequestId() : WriteIds.createId(termId, sequence));
   }
 
   ControlStore.Draft getDraft() {
@@ -355,12 +360,9 @@ final class CatalogueEdit {
   }
 
   private List<String> appendWriteId(@Nullable StoredRecord previous) {
-    List<String> writeIds = new ArrayList<>(previous == null ? List.of() : previous.writeIds());
-    writeIds.remove(position.writeId());
-    writeIds.add(position.writeId());
     draft.putGuardValue(WRITE_PREFIX + position.writeId(), "");
-    return writeIds.subList(
-        Math.max(0, writeIds.size() - SignedTitleRecord.MAX_WRITE_ID_COUNT), writeIds.size());
+    return WriteIds.appendId(
+        previous == null ? List.of() : previous.writeIds(), position.writeId());
   }
 
   /** The time lets a write after a restore outrank the lost ones in viewers' and peers' caches. */

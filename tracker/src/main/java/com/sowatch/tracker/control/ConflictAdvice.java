@@ -153,7 +153,7 @@ final class ConflictAdvice {
   }
 
   /** Quotes for a POSIX shell. */
-  private static String quoteArgument(String text) {
+  static String quoteArgument(String text) {
     return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
   }
 }

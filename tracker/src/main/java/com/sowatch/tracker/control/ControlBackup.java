@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,9 +22,16 @@ public final class ControlBackup {
 
   private final ControlTable table = new ControlTable();
   private final String digest;
+  private final long timeMs;
 
   /** Throws {@link IOException} if {@code file} is damaged. Its last append may be incomplete. */
   public ControlBackup(Path file) throws IOException {
+    this(file, null);
+  }
+
+  /** {@code time} is when the backup began, if that is known. */
+  public ControlBackup(Path file, @Nullable Instant time) throws IOException {
+    timeMs = time == null ? 0 : time.toEpochMilli();
     if (!new TableFile(file, table).loadTable()) {
       throw new IOException(FILE_NAME + " is missing or damaged");
     }
@@ -79,6 +87,10 @@ public final class ControlBackup {
 
   ControlTable getTable() {
     return table;
+  }
+
+  long getTimeMs() {
+    return timeMs;
   }
 
   String getDigest() {

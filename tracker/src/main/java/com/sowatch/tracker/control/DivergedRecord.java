@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.admin.WriteIds;
 import com.sowatch.protocol.content.TitleOrigins;
 import java.util.Collections;
 import java.util.List;
@@ -56,7 +57,7 @@ record DivergedRecord(
    * Returns whether its history has the latest of {@code writeIds}, which may be another title's.
    */
   boolean follows(List<String> writeIds) {
-    return !writeIds.isEmpty() && signed.writeIds().contains(writeIds.getLast());
+    return WriteIds.includesLast(signed.writeIds(), writeIds);
   }
 
   /** As above. Versions order it after a deletion that its write ids do not reach back to. */

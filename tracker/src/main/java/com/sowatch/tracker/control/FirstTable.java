@@ -68,6 +68,7 @@ public final class FirstTable {
     values.putAll(maps.values);
     values.putAll(
         RoutingVersion.planRaise(LostVersions.readVersions(table).routingVersion(), nowMs));
+    values.put(Ancestry.KEY, Json.toText(Ancestry.fromBackup(backup, nowMs)));
     values.put(Transaction.EPOCH_KEY, "");
     List<ControlTable.Entry> entries =
         table.readAll().entries().stream()

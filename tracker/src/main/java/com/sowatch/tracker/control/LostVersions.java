@@ -1,13 +1,10 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.admin.PolicyWrites;
 import com.sowatch.admin.ReachedVersions;
 import com.sowatch.protocol.auth.DocumentSigner;
-import com.sowatch.protocol.io.Json;
 import com.sowatch.tracker.map.ControlMapCluster;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,42 +26,24 @@ public final class LostVersions {
     return parseVersion(lostText) + MAP_VERSION_MARGIN;
   }
 
-  /**
-   * Returns false if the follower must drop {@code returned}: it is not authentic, or has the
-   * policy writes of a test cluster, which has another {@code clusterId} or was founded after this
-   * one.
-   */
+  /** Returns false if {@code returned} is not authentic, so that the follower must drop it. */
   public static boolean mergeVersions(
-      ControlStore store, ReachedVersions returned, DocumentSigner signer, String clusterId)
+      ControlStore store, ReachedVersions returned, DocumentSigner signer)
       throws InterruptedException {
-    PolicyWrites writes = returned.policyWrites();
-    boolean hasOwnClusterId =
-        writes == null
-            || signer.isAuthentic(
-                formatWrites(writes, returned.foundingTimeMs(), clusterId),
-                Objects.toString(returned.policySignature(), ""));
     return signer.isAuthentic(formatVersions(returned), returned.signature())
         && store.runTransaction(draft -> {
           planRaise(store.getCopy(), draft::getEntry, returned).forEach(draft::putValue);
-          boolean isOwn = hasOwnClusterId && !isFoundedLater(returned, store.getCopy());
-          if (isOwn && writes != null) {
-            LostPolicy.mergeWrites(draft, writes);
-          }
-          return isOwn;
+          return true;
         });
   }
 
   static ReachedVersions signVersions(ControlStore store, DocumentSigner signer, String clusterId) {
     ReachedVersions versions = readVersions(store.getCopy());
-    PolicyWrites writes = LostPolicy.findWrites(store);
-    Long foundingTimeMs = writes == null ? null : FirstTable.findFoundingTimeMs(store.getCopy());
     return new ReachedVersions(
         versions.mapVersion(),
         versions.routingVersion(),
         signer.signText(formatVersions(versions)),
-        writes,
-        foundingTimeMs,
-        writes == null ? null : signer.signText(formatWrites(writes, foundingTimeMs, clusterId)));
+        PolicyLog.getPosition(store, new PolicySigner(signer, clusterId)));
   }
 
   /** The result has no signature. */
@@ -102,19 +81,6 @@ public final class LostVersions {
 
   private static String formatVersions(ReachedVersions versions) {
     return "versions " + versions.mapVersion() + " " + versions.routingVersion();
-  }
-
-  private static String formatWrites(
-      PolicyWrites writes, @Nullable Long foundingTimeMs, String clusterId) {
-    return "policy-writes " + Json.toText(writes) + " " + foundingTimeMs + " " + clusterId;
-  }
-
-  /** A founding time in the future shows a wrong clock, and that cluster may be the lost one. */
-  private static boolean isFoundedLater(ReachedVersions returned, ControlTable table) {
-    Long timeMs = returned.foundingTimeMs();
-    return timeMs != null
-        && timeMs > Objects.requireNonNullElse(FirstTable.findFoundingTimeMs(table), 0L)
-        && timeMs <= System.currentTimeMillis();
   }
 
   private static long parseVersion(@Nullable String text) {

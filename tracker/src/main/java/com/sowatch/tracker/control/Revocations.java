@@ -1,5 +1,7 @@
 package com.sowatch.tracker.control;
 
+import com.google.common.primitives.Longs;
+import com.sowatch.admin.PolicyWrite;
 import com.sowatch.admin.Revocation;
 import com.sowatch.admin.RevocationPoll;
 import com.sowatch.admin.RevocationStatus;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,7 +42,10 @@ public final class Revocations {
   private static final String ACTIVE_PREFIX = "revocations/active/";
   private static final String TOMBSTONE_PREFIX = "revocations/undone/";
 
-  /** By subject, the {@link ColdStartDetector#START_KEY start} in which it was last undone. */
+  /** Precedes a subject in write guards and in {@link LostWrites}. */
+  private static final String SUBJECT_PREFIX = "revocation/";
+
+  /** By subject, the result of {@link #readStartMs} at its latest undo. */
   private static final String UNDO_START_PREFIX = "revocations/undo-start/";
 
   private record Head(long sequence, String writeId) {}
@@ -81,7 +87,7 @@ public final class Revocations {
   /** A repetition also acknowledges a restored revocation. */
   public void revokeSubject(WriteGuard guard, String subject) throws InterruptedException {
     store.runTransaction(draft -> {
-      if (draft.claimSubject(guard, "revocation/" + subject)) {
+      if (draft.claimSubject(guard, SUBJECT_PREFIX + subject)) {
         List<Entry> entries = readEntries(draft);
         List<Entry> own = selectEntries(entries, subject);
         if (own.isEmpty() && entries.size() >= MAX_REVOCATION_COUNT) {
@@ -92,7 +98,8 @@ public final class Revocations {
         }
         // A new id outlasts any lost undo of the earlier ones.
         endEntries(draft, own, "");
-        String id = UUID.randomUUID() + readStart(draft);
+        String id = UUID.randomUUID() + "@" + readStartMs(draft, subject);
+        LostWrites.resolveSubject(draft, SUBJECT_PREFIX + subject);
         putEntry(draft, new Entry(id, subject, false, advanceHead(draft)));
       }
       return true;
@@ -103,10 +110,11 @@ public final class Revocations {
   public void undoRevocation(WriteGuard guard, String subject) throws InterruptedException {
     checkStart();
     store.runTransaction(draft -> {
-      if (draft.claimSubject(guard, "revocation/" + subject)) {
-        draft.putValue(UNDO_START_PREFIX + subject, readStart(draft));
+      if (draft.claimSubject(guard, SUBJECT_PREFIX + subject)) {
+        draft.putValue(UNDO_START_PREFIX + subject, "@" + readStartMs(draft, subject));
+        boolean wasReported = LostWrites.resolveSubject(draft, SUBJECT_PREFIX + subject);
         List<Entry> own = selectEntries(readEntries(draft), subject);
-        if (!own.isEmpty()) {
+        if (!own.isEmpty() || wasReported) {
           var undo = new Undo(RevokedSubjects.listStateIds(subject), advanceHead(draft));
           endEntries(draft, own, Json.toText(undo));
         }
@@ -125,6 +133,8 @@ public final class Revocations {
     if (!missing.isEmpty()) {
       restoreRevocations(missing.stream().filter(isAuthentic).toList());
     }
+    List<Revocation> unverified = missing.stream().filter(isAuthentic.negate()).toList();
+    List<Revocation> pending = reportUnverified(unverified);
     Snapshot current = readSnapshot();
     String version = current.head.writeId + "/" + signer.signText("version");
     boolean isUnchanged = version.equals(poll.version());
@@ -136,7 +146,17 @@ public final class Revocations {
         current.head.sequence,
         isCurrent,
         isUnchanged ? null : signEntries(current, version, signer),
-        missing.stream().filter(isAuthentic.negate()).map(Revocation::subject).toList());
+        unverified.stream()
+            .filter(each -> !pending.contains(each))
+            .map(Revocation::subject)
+            .toList(),
+        pending.stream().map(Revocation::id).toList());
+  }
+
+  /** Returns the shell command for a revocation in {@link LostWrites}. */
+  static String formatCommand(String lostSubject) {
+    return "sowatch subject revoke -- "
+        + ConflictAdvice.quoteArgument(lostSubject.substring(SUBJECT_PREFIX.length()));
   }
 
   /** Reads the local copy. */
@@ -196,7 +216,7 @@ public final class Revocations {
                 || draft.getValue(TOMBSTONE_PREFIX + each.id()) != null) {
               continue;
             }
-            if (precedesUndo(draft, each)) {
+            if (precedesUndo(draft::getEntry, each)) {
               draft.putValue(TOMBSTONE_PREFIX + each.id(), "");
             } else {
               lost.add(each);
@@ -215,11 +235,46 @@ public final class Revocations {
     }
   }
 
-  /** An undo since the trackers' latest start follows every revocation of another start. */
-  private static boolean precedesUndo(ControlStore.Draft draft, Revocation revocation) {
-    String start = readStart(draft);
-    return start.equals(draft.getValue(UNDO_START_PREFIX + revocation.subject()))
-        && !revocation.id().endsWith(start);
+  /** Returns those of {@code unverified} that await the operator's decision. */
+  private List<Revocation> reportUnverified(List<Revocation> unverified)
+      throws InterruptedException {
+    if (unverified.isEmpty()) {
+      return List.of();
+    }
+    checkStart();
+    Set<String> subjects = Set.copyOf(listSubjects(readSnapshot(), _ -> true));
+    Map<PolicyWrite, Revocation> byWrite = new HashMap<>();
+    for (Revocation each : unverified) {
+      if (!subjects.contains(each.subject())
+          && store.getValue(TOMBSTONE_PREFIX + each.id()) == null
+          && !precedesUndo(store.getCopy()::getEntry, each)) {
+        // The version only tells one revocation of the subject from another.
+        long version = Integer.toUnsignedLong(each.id().hashCode());
+        byWrite.put(
+            new PolicyWrite(SUBJECT_PREFIX + each.subject(), "true", version, 0, 0, ""), each);
+      }
+    }
+    return new LostWrites(store)
+        .recordReports(List.copyOf(byWrite.keySet()), _ -> false).stream()
+            .map(byWrite::get)
+            .toList();
+  }
+
+  /**
+   * A revocation whose history has an undo has at least that undo's start. Without clocks, an undo
+   * since the trackers' latest start also follows every revocation of another start.
+   */
+  private static boolean precedesUndo(
+      Function<String, ControlTable.Entry> entries, Revocation revocation) {
+    ControlTable.Entry undo = entries.apply(UNDO_START_PREFIX + revocation.subject());
+    ControlTable.Entry start = entries.apply(ColdStartDetector.START_KEY);
+    if (undo.value() == null) {
+      return false;
+    }
+    Long revocationStartMs = parseStartMs(revocation.id());
+    return (undo.revision() > start.revision() && !revocation.id().endsWith("@" + start.value()))
+        || (revocationStartMs != null
+            && revocationStartMs < Objects.requireNonNullElse(parseStartMs(undo.value()), 0L));
   }
 
   private void checkStart() throws InterruptedException {
@@ -227,9 +282,18 @@ public final class Revocations {
     store.getColdStartDetector().checkStart(store);
   }
 
-  /** Returns the suffix of the ids of revocations since the latest cold start or epoch. */
-  private static String readStart(ControlStore.Draft draft) {
-    return "@" + draft.getValue(ColdStartDetector.START_KEY);
+  /**
+   * Returns the latest cold start or epoch, or the start of the subject's undo if that is higher.
+   */
+  private static long readStartMs(ControlStore.Draft draft, String subject) {
+    return Math.max(
+        parseSequence(draft.getValue(ColdStartDetector.START_KEY)),
+        Objects.requireNonNullElse(parseStartMs(draft.getValue(UNDO_START_PREFIX + subject)), 0L));
+  }
+
+  /** Parses what follows the "@". The id of a revocation that release 0.4.0 wrote has none. */
+  private static @Nullable Long parseStartMs(@Nullable String text) {
+    return text == null ? null : Longs.tryParse(text.substring(text.indexOf('@') + 1));
   }
 
   private void recordStoredCopy(Head head) throws InterruptedException {
@@ -340,7 +404,7 @@ public final class Revocations {
    * Returns the new sequence. It is at least the time, so that a write after a restore exceeds the
    * lost ones, which followers compare with it while they reach no tracker.
    */
-  private static long advanceHead(ControlStore.Draft draft) {
+  static long advanceHead(ControlStore.Draft draft) {
     long sequence =
         Math.max(parseHead(draft.getValue(HEAD_KEY)).sequence + 1, System.currentTimeMillis());
     draft.putValue(HEAD_KEY, Json.toText(new Head(sequence, UUID.randomUUID().toString())));

@@ -70,6 +70,12 @@ record TermHistory(List<Term> terms, long revision) {
     }
   }
 
+  /** Returns a random number that identifies the latest term, or null if none is recorded. */
+  static @Nullable Long findTermId(ControlTable table) {
+    ControlTable.Entry entry = listEntries(table).getFirst();
+    return entry.value() == null ? null : parseTerm(entry).firstPosition;
+  }
+
   /** Returns the writes that begin a term. The oldest of the latest terms becomes a past one. */
   static Map<String, String> planTerm(ControlTable table) {
     var opening = new Opening(RANDOM.nextLong(MAX_FIRST_POSITION), table.getLastWriteRevision());

@@ -17,7 +17,7 @@ final class TermOpening {
   /** Random, and written once. */
   static final String FOUNDING_ID_KEY = "control/founding-id";
 
-  private static final String TERM_KEY = "control/term";
+  static final String TERM_KEY = "control/term";
   private static final String RECOVERY_PREFIX = "control/recovery/";
 
   /** Present while a copy is being adopted, so that the next leader too starts that epoch. */

@@ -177,11 +177,48 @@ class LateReportTest extends DivergenceFixture {
   }
 
   @Test
-  @ExpectedFailure("runbook-4")
   void nameWithSixteenLostWritesIsImported() throws Exception {
     node.publishTitle("film", 1);
     ControlTable.Page backup = group.table.readAll();
     fillWriteIds("film");
+    loseWrites(server, backup, true);
+    server.pollNode(node);
+
+    assertThat(importAll().getFirst().conflicts()).isEmpty();
+  }
+
+  @Test
+  void manyLostWritesInThreeTermsAreImportedUnlessTheyForkedEarlier() throws Exception {
+    node.publishTitle("film", 1);
+    node.publishTitle("forked", 1);
+    ControlTable.Page fork = group.table.readAll();
+    for (int count = 0; count < 3; count++) {
+      fillWriteIds("film");
+      fillWriteIds("forked");
+      group.openTerm();
+      node.store.confirmCopy();
+    }
+    loseWrites(server, fork, false);
+    node.changeState("forked", WITHDRAWN);
+    loseWrites(other, group.table.readAll(), true);
+    server.pollNode(node);
+
+    assertThat(importAll())
+        .filteredOn(title -> !title.conflicts().isEmpty())
+        .extracting(DivergedTitle::name)
+        .containsExactly("forked");
+    assertThat(node.readStates("forked")).containsExactly(WITHDRAWN);
+  }
+
+  @Test
+  @ExpectedFailure("runbook-4")
+  void nameWithLostWritesInSixteenTermsIsImported() throws Exception {
+    node.publishTitle("film", 1);
+    ControlTable.Page backup = group.table.readAll();
+    for (int count = 0; count < SignedTitleRecord.MAX_WRITE_ID_COUNT; count++) {
+      group.openTerm();
+      node.changeState("film", AVAILABLE);
+    }
     loseWrites(server, backup, true);
     server.pollNode(node);
 

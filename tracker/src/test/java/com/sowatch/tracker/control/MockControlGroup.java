@@ -163,6 +163,7 @@ final class MockControlGroup implements AutoCloseable {
     this.directory = Files.createTempDirectory(directory, "group");
     writeValue(ControlPlane.LAYOUT_KEY, "{}");
     writeValue(FeatureVersion.KEY, Integer.toString(FeatureVersion.CURRENT));
+    openTerm();
   }
 
   /** Starts from {@code copy}: in a new epoch after a restore, and in its own after a rollback. */
@@ -172,6 +173,7 @@ final class MockControlGroup implements AutoCloseable {
     if (isRestore) {
       forceRecovery();
     }
+    openTerm();
   }
 
   static TitleRegistration createRegistration(String name, int digit) {
@@ -186,6 +188,10 @@ final class MockControlGroup implements AutoCloseable {
   /** Writes as a tracker of an earlier release does. */
   void writeValue(String key, String value) {
     table.applyTransaction(new Transaction(Map.of(), Collections.singletonMap(key, value)));
+  }
+
+  void openTerm() {
+    table.applyTransaction(new Transaction(Map.of(), TermHistory.planTerm(table)));
   }
 
   void forceRecovery() {
