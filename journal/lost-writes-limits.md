@@ -10,7 +10,7 @@ Each case below was listed as a possible loss or wrong answer. Most have two run
 | Writes after the backup are missing until a follower that saw them returns | Until then no running process differs from one in a run without those writes. `catalogue import FILE` takes them from a follower that cannot start |
 | An import does not adopt a reused id | Caches and passes have both contents under it. The printed command publishes the lost one under a new id |
 | Nor a record that a removed key signed | That key may have leaked, so the record may be forged. The import keeps its withdrawal, and prints the command for the rest |
-| Nor a name with 16 lost writes | **Open.** The record's write ids no longer reach the trackers' record, so it looks like a history that forked earlier, and adopting that would overwrite a write. Longer ancestry is possible, at the costs in [diverged histories](diverged-histories.md). The import says so, and prints the commands. `LateReportTest.nameWithSixteenLostWritesIsImported` is an expected failure |
+| Nor a name with lost writes in 16 terms of control leaders | **Open.** The record's write ids no longer reach the trackers' record, so it looks like a history that forked earlier, and adopting that would overwrite a write ([runbook-4](bugs/runbook-4.md)). The import prints the commands |
 | A discarded report returns after all disks are rolled back to before the discard | The trackers are then in the state of a restart before any discard, and the follower has dropped its record or never saw the discard. The report is not imported unless a follower repeats it or the operator selects it ([revived-report](bugs/revived-report.md)) |
 | A drill's withdrawal binds production after production has restarted whole | With the same `cluster_id` and keys, the record is the one that production would have signed before a rollback ([history-8](bugs/history-8.md)). A discard ends it; a delivery could not be taken back |
 | A lost deletion binds only its followers | It may be a drill's, and `status` names the other followers and the command that binds them ([reported-withdrawal](bugs/reported-withdrawal.md)) |

@@ -1,6 +1,6 @@
 # lost-undo: a restore revoked a user again, silently
 
-Status: open
+Status: fixed
 
 Found by a model reading the journal, and reproduced in a test. A backup had a revocation that was undone later. After the restore it was in force, and nothing said so.
 
@@ -10,8 +10,9 @@ Found by a model reading the journal, and reproduced in a test. A backup had a r
 
 Applying the undo was rejected: a compromised server, or one that had followed a drill, could then end a revocation.
 
-Revocations that only followers have are still dropped, and logged, after a change of `cluster_id` or of all keys. No tracker can authenticate them then, and accepting them would let a leaked key, the usual reason for that change, revoke anyone.
+**After a change of `cluster_id` or of all keys,** followers dropped the revocations that only they had, and logged them. No tracker can authenticate those, and applying them would let a compromised server revoke anyone.
+The trackers now [store them as reports](../policy-copies.md), and `status` warns. Each follower enforces its own until the operator repeats, undoes or discards them.
 
-**Cost.** Up to 400 kB in a follower's file. An undo that only followers of release 0.4.0 have seen is not reported.
+**Cost.** Up to 400 kB in a follower's file. An undo that only followers of release 0.4.0 have seen is not reported. Such a follower also stops enforcing an unverified revocation once it has reported it.
 
-**Tests.** `RevocationTest.restoreReportsALostUndo`.
+**Tests.** `RevocationTest.restoreReportsALostUndo`, and `ReturnedRevocationTest.followerKeepsARevocationOfARemovedKeyUntilTheOperatorDecides`.

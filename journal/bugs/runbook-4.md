@@ -16,4 +16,7 @@ Found by a model that followed the runbook. A server that had missed a replaceme
 
 **Since the merging was removed.** An account service with the lost replacement keeps giving the name to the successor, and reports it as [diverged](../follower-copies.md); an import makes it the trackers' title again. `LocationOutageTest.nameKeepsADivergedSuccessorUntilItIsDiscarded` fails if the service asks by name. The limit stays and cannot be removed: while every process that saw the replacement is down, the running ones are in the same state as if it had never happened.
 
-**Open.** An import does not adopt [a name with 16 lost writes](../lost-writes-limits.md). `LateReportTest.nameWithSixteenLostWritesIsImported` is an expected failure.
+**Names with 16 lost writes.** The record's 16 write ids no longer reached the trackers' record, so the import took it for a fork. An id now has its control leader's term and its sequence. A term has one history, so an id stands for the earlier ones of its term, and a full list drops those first (`WriteIds`).
+Comparing versions was rejected: a history that forked earlier and wrote later would overwrite a withdrawal. An id takes about 22 characters instead of 13. Tests: `LateReportTest.nameWithSixteenLostWritesIsImported` and `manyLostWritesInThreeTermsAreImportedUnlessTheyForkedEarlier`.
+
+**Open.** Lost writes to one name in 16 different terms still displace the trackers' id, and the import prints the commands instead. An unbounded list would grow on every follower with each election between two nightly publications. `LateReportTest.nameWithLostWritesInSixteenTermsIsImported` is an expected failure.
