@@ -61,8 +61,9 @@ public interface Replica {
 
   /**
    * Changes the members, on the leader only. Each added node must have started the group; it counts
-   * toward the quorum once it has caught up. After {@code timeout} the leader steps down, which
-   * cancels the change or leaves it to the next leader.
+   * toward the quorum once it has caught up. If that takes longer than {@code timeout}, the call
+   * fails, and a call within another {@code timeout} resumes the transfer. If the change itself
+   * takes that long, the leader steps down, which cancels it or leaves it to the next leader.
    */
   CompletableFuture<Void> changeMembers(Set<Integer> memberIds, Duration timeout);
 

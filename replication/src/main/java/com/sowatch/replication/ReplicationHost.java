@@ -6,6 +6,7 @@ import com.sowatch.replication.raft.JraftRuntime;
 import com.sowatch.replication.raft.LogWriter;
 import com.sowatch.replication.raft.RaftReplica;
 import com.sowatch.replication.raft.RaftRequestRouter;
+import com.sowatch.replication.raft.SnapshotUploads;
 import com.sowatch.replication.storage.DataDirectory;
 import com.sowatch.replication.transport.Lane;
 import com.sowatch.replication.transport.Transport;
@@ -51,7 +52,13 @@ public final class ReplicationHost implements AutoCloseable {
     this.dataDirectory = dataDirectory;
     this.context =
         new HostContext(
-            settings, transport, workers, snapshotWriter, LogWriter.start(), new CatchUpThrottle());
+            settings,
+            transport,
+            workers,
+            snapshotWriter,
+            LogWriter.start(),
+            new CatchUpThrottle(),
+            new SnapshotUploads());
     this.messenger = new TransportMessenger(transport, Lane.MESSENGER, messengerThreads);
     RaftRequestRouter.registerHandlers(context, replicas);
   }

@@ -1,9 +1,14 @@
 package com.sowatch.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sowatch.replication.raft.RaftReplicas;
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +54,64 @@ class CatchUpTest extends ClusterFixture {
 
     cluster.waitForConvergence(3);
     assertThat(cluster.getNode(3).state().getRestoreCount()).isPositive();
+  }
+
+  @Test
+  void transferToAnAddedNodeOutlastsTimeoutsWithoutAnElection() throws Exception {
+    cluster.useFrequentSnapshots();
+    cluster.startNodes(1, 2, 3);
+    cluster.commitUntilCompacted(1, 2, 3);
+    cluster.commitUntilCompacted(1, 2, 3);
+    var restoreGate = new CompletableFuture<Void>();
+    var slowState =
+        new RecordingStateMachine() {
+          @Override
+          public void restoreSnapshot(InputStream input) throws IOException {
+            restoreGate.join();
+            super.restoreSnapshot(input);
+          }
+        };
+    cluster.startNode(4, Set.of(), slowState);
+    TestCluster.Node leader = cluster.waitForLeader();
+    long term = leader.state().getLeaderTerm();
+
+    try {
+      cluster.waitUntil(
+          "the change has timed out",
+          () ->
+              catchThrowable(
+                      leader.replica().changeMembers(Set.of(1, 2, 3, 4), Duration.ofSeconds(2))
+                          ::join)
+                  .getMessage()
+                  .contains("timed out"));
+      assertThat(leader.replica().getStatus().role()).isEqualTo(ReplicaStatus.Role.LEADER);
+    } finally {
+      restoreGate.complete(null);
+    }
+    cluster.runOnLeader(
+        replica -> replica.changeMembers(Set.of(1, 2, 3, 4), TestCluster.WAIT_TIMEOUT));
+
+    cluster.waitForConvergence(4);
+    assertThat(leader.state().getLeaderTerm()).isEqualTo(term);
+  }
+
+  /** The round trip to the added node exceeds the timeout of a heartbeat. */
+  @Test
+  void addedNodeDownloadsASnapshotAlthoughItsHeartbeatsAreLate() throws Exception {
+    cluster.useFrequentSnapshots();
+    cluster.startNodes(1, 2, 3);
+    cluster.commitUntilCompacted(1, 2, 3);
+    cluster.commitUntilCompacted(1, 2, 3);
+    cluster.startNode(4, Set.of(), new RecordingStateMachine());
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.delayRequests(nodeId, 4, TestCluster.ELECTION_TIMEOUT.multipliedBy(2));
+      cluster.delayRequests(4, nodeId, TestCluster.ELECTION_TIMEOUT.multipliedBy(2));
+    }
+
+    cluster.runOnLeader(
+        replica -> replica.changeMembers(Set.of(1, 2, 3, 4), TestCluster.WAIT_TIMEOUT));
+
+    cluster.waitForConvergence(4);
   }
 
   @ParameterizedTest

@@ -141,6 +141,10 @@ public final class JraftInternals {
     return (FSMCaller) FSM_CALLER.get(node);
   }
 
+  public static SnapshotExecutor getSnapshotExecutor(NodeImpl node) {
+    return (SnapshotExecutor) SNAPSHOT_EXECUTOR.getVolatile(node);
+  }
+
   public static LogManager getLogManager(NodeImpl node) {
     return (LogManager) LOG_MANAGER.get(node);
   }
@@ -179,6 +183,11 @@ public final class JraftInternals {
     });
   }
 
+  /** Changing the result requires the node's lock. */
+  public static ReplicatorGroup getReplicatorGroup(NodeImpl node) {
+    return (ReplicatorGroup) REPLICATOR_GROUP.getVolatile(node);
+  }
+
   /** Returns the replicators of a leader, without taking the node's lock. */
   public static List<ThreadId> listReplicators(NodeImpl node) {
     var group = (ReplicatorGroup) REPLICATOR_GROUP.getVolatile(node);
@@ -215,8 +224,7 @@ public final class JraftInternals {
   /** Replaces the executor through which {@code node} saves and downloads snapshots. */
   public static void replaceSnapshotExecutor(
       NodeImpl node, UnaryOperator<SnapshotExecutor> replacer) {
-    SNAPSHOT_EXECUTOR.setVolatile(
-        node, replacer.apply((SnapshotExecutor) SNAPSHOT_EXECUTOR.getVolatile(node)));
+    SNAPSHOT_EXECUTOR.setVolatile(node, replacer.apply(getSnapshotExecutor(node)));
   }
 
   static VarHandle findField(Class<?> owner, String name, Class<?> type) {

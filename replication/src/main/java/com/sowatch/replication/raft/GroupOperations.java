@@ -8,6 +8,7 @@ import com.sowatch.replication.StateMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
@@ -19,7 +20,7 @@ final class GroupOperations {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration EMPTY_ENTRY_INTERVAL = Duration.ofMillis(200);
 
-  /** JRaft gives an added node one election timeout to answer; its first survey can take longer. */
+  /** JRaft gives an added node one election timeout to answer, which a busy one can miss. */
   private static final int MAX_CATCH_UP_ATTEMPTS = 10;
 
   private final int selfId;
@@ -27,6 +28,7 @@ final class GroupOperations {
   private final NodeImpl node;
   private final MemberClient members;
   private final ForkDetector forks;
+  private final CatchUp catchUp;
   private final IntSupplier leaderId;
   private final Duration electionTimeout;
 
@@ -35,6 +37,7 @@ final class GroupOperations {
       JraftNode jraftNode,
       MemberClient members,
       ForkDetector forks,
+      CatchUp catchUp,
       IntSupplier leaderId,
       Duration electionTimeout) {
     this.electionTimeout = electionTimeout;
@@ -43,29 +46,32 @@ final class GroupOperations {
     this.node = jraftNode.getNode();
     this.members = members;
     this.forks = forks;
+    this.catchUp = catchUp;
     this.leaderId = leaderId;
   }
 
   void changeMembers(Set<Integer> memberIds, Duration timeout) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     long term = jraftNode.getTerm();
     checkLeader();
     Set<Integer> currentIds = Peers.toNodeIds(node.getCurrentConf().getPeers());
     MemberClient.Survey survey = members.queryStates(memberIds);
-    for (int nodeId : memberIds) {
-      if (!currentIds.contains(nodeId)) {
-        survey.requireState(nodeId);
-        forks.checkReplica(nodeId, term);
-      }
+    Set<Integer> addedIds = new TreeSet<>(memberIds);
+    addedIds.removeAll(currentIds);
+    long minLastIndex = Long.MAX_VALUE;
+    for (int nodeId : addedIds) {
+      minLastIndex = Math.min(minLastIndex, survey.requireState(nodeId).lastLogId().getIndex());
+      forks.checkReplica(nodeId, term);
     }
     if (survey.states().size() <= memberIds.size() / 2) {
       throw new ReplicationException(
           "members " + memberIds + " would have no quorum: " + survey.failures().values());
     }
+    catchUp.awaitNodes(addedIds, minLastIndex, term, timeout);
     List<String> failures = members.shareIncarnations(survey.states().keySet());
     if (!failures.isEmpty()) {
       throw new ReplicationException("cannot share the known incarnations: " + failures);
     }
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Status status;
     int attemptCount = 0;
     do {

@@ -17,4 +17,5 @@ public record HostContext(
     ExecutorService workers,
     Executor snapshotWriter,
     LogWriter logWriter,
-    CatchUpThrottle catchUpThrottle) {}
+    CatchUpThrottle catchUpThrottle,
+    SnapshotUploads snapshotUploads) {}

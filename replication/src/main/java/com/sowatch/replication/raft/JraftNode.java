@@ -28,6 +28,9 @@ final class JraftNode {
   /** Bounds a healthy leader's quorum age, which callers compare with fixed limits. */
   static final int MAX_HEARTBEAT_INTERVAL_MILLIS = 500;
 
+  /** An added node becomes a voter once it lacks at most this many entries. */
+  static final int MAX_CATCH_UP_LAG_ENTRIES = Leadership.MAX_PENDING_ENTRIES / 10;
+
   private static final int MAX_LOCK_WAIT_MILLIS = 5;
 
   private final NodeImpl node;
@@ -58,7 +61,7 @@ final class JraftNode {
     options.setSnapshotUri("supplied by the service factory");
     options.setSnapshotIntervalSecs(0); // Snapshots counts bytes instead.
     options.setElectionTimeoutMs(timeoutMillis);
-    options.setCatchupMargin(Leadership.MAX_PENDING_ENTRIES / 10);
+    options.setCatchupMargin(MAX_CATCH_UP_LAG_ENTRIES);
     options.setSharedTimerPool(true);
     options.setSharedElectionTimer(true);
     options.setSharedVoteTimer(true);
@@ -118,6 +121,10 @@ final class JraftNode {
   /** Returns 0 if neither the log nor the snapshot ends with or holds {@code index}. */
   long getEntryTerm(long index) {
     return JraftInternals.getLogManager(node).getTerm(index);
+  }
+
+  long getSnapshotIndex() {
+    return JraftInternals.getSnapshotExecutor(node).getLastSnapshotIndex();
   }
 
   long getFirstLogIndex() {
@@ -183,6 +190,19 @@ final class JraftNode {
     }
     lock.unlock();
     return false;
+  }
+
+  /** Runs {@code action} under the node's lock, unless this node does not lead {@code term}. */
+  void runAsLeader(long term, Runnable action) {
+    Lock lock = JraftInternals.getWriteLock(node);
+    lock.lock();
+    try {
+      if (node.isLeader(false) && getTerm() == term) {
+        action.run();
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 
   boolean isFollower() {

@@ -106,7 +106,9 @@ public final class RaftReplica implements Replica {
     applier =
         new ApplyAdapter(host, node, stateMachine, snapshots, quarantine, this::checkFollowers);
     recovery = new Recovery(selfId, node, gate, members, this.initialMemberIds);
-    operations = new GroupOperations(selfId, node, members, forks, applier::getLeaderId, timeout);
+    var catchUp = new CatchUp(node, snapshots, host.workers());
+    operations =
+        new GroupOperations(selfId, node, members, forks, catchUp, applier::getLeaderId, timeout);
     storage.setFailureHandler(failure -> {
       node.destroyCurrentReplicator();
       quarantine.enter("storage failure", failure);
@@ -204,7 +206,7 @@ public final class RaftReplica implements Replica {
     String failure = isStopped ? "the replica is stopped" : quarantine.getReason();
     if (failure != null) {
       return new ReplicaStatus(
-          groupId, Role.QUARANTINED, getTerm(), NO_LEADER, List.of(), 0, 0, failure);
+          groupId, Role.QUARANTINED, getTerm(), NO_LEADER, List.of(), 0, 0, 0L, failure);
     }
     boolean isRecovered = gate.isRecovered();
     Role role = Role.FOLLOWER;
@@ -223,6 +225,7 @@ public final class RaftReplica implements Replica {
         List.copyOf(node.readVoterIds()),
         node.getLastLogId().getIndex(),
         node.getAppliedIndex(),
+        rpcClient.getDownloadOffset(),
         role == Role.RECOVERING ? recovery.getDetail() : "");
   }
 

@@ -136,6 +136,7 @@ public final class RaftRequestRouter {
   }
 
   private CompletableFuture<byte[]> handleGetFile(int senderId, GetFileRequest request) {
+    host.snapshotUploads().recordRequest(request.getReaderId());
     return runBlocking(() ->
         invokeJraft(done -> FileService.getInstance().handleGetFile(request, done))
             .thenApply(response -> {

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one replica's JRaft requests through the host's transport. */
@@ -46,7 +47,19 @@ final class ReplicaRpcClient implements RpcClient {
   /** JRaft sets this while the node starts, before it sends any request. */
   private volatile @Nullable ReplicatorGroup replicators;
 
-  private record Call(int nodeId, Message request, InvokeCallback callback, Duration timeout) {}
+  private volatile long downloadOffset;
+
+  /** {@code idleNanos}: see {@link Transport.Callback#getIdleNanos}. */
+  private record Call(
+      int nodeId,
+      Message request,
+      InvokeCallback callback,
+      Duration timeout,
+      LongSupplier idleNanos) {
+    Call(int nodeId, Message request, InvokeCallback callback, Duration timeout) {
+      this(nodeId, request, callback, timeout, () -> Long.MAX_VALUE);
+    }
+  }
 
   ReplicaRpcClient(
       HostContext host,
@@ -89,7 +102,10 @@ final class ReplicaRpcClient implements RpcClient {
           }
         }
         case TimeoutNowRequest _ -> sendCall(call, RaftMethod.TIMEOUT_NOW, Lane.CONTROL, workers);
-        case GetFileRequest _ -> sendCall(call, RaftMethod.GET_FILE, Lane.SNAPSHOT, workers);
+        case GetFileRequest chunk -> {
+          downloadOffset = chunk.getOffset();
+          sendCall(call, RaftMethod.GET_FILE, Lane.SNAPSHOT, workers);
+        }
         case InstallSnapshotRequest install -> workers.execute(() -> offerSnapshot(call, install));
         default -> throw new IllegalArgumentException("unsupported " + request.getClass());
       }
@@ -143,6 +159,10 @@ final class ReplicaRpcClient implements RpcClient {
         agesNanos.length == 0 ? Long.MAX_VALUE / 2 : agesNanos[agesNanos.length / 2]);
   }
 
+  long getDownloadOffset() {
+    return downloadOffset;
+  }
+
   private FollowerTraffic getTraffic(int nodeId) {
     return traffic.computeIfAbsent(
         nodeId,
@@ -158,8 +178,10 @@ final class ReplicaRpcClient implements RpcClient {
     long sendNanos = System.nanoTime();
     long term = request.getTerm();
     InvokeCallback jraftCallback = call.callback();
+    var completion = new CompletableFuture<Boolean>();
     InvokeCallback callback =
         (response, failure) -> {
+          completion.complete(true);
           if (isAccepted(response)) {
             follower.recordAcceptedAppend(term, sendNanos);
           }
@@ -182,7 +204,8 @@ final class ReplicaRpcClient implements RpcClient {
             request.getData().size(),
             isLagging,
             send,
-            failure -> jraftCallback.complete(null, failure));
+            completion,
+            failure -> callback.complete(null, failure));
   }
 
   /** Also sends probes, which have no entries either, but empty data. */
@@ -287,11 +310,27 @@ final class ReplicaRpcClient implements RpcClient {
 
   /** Verifies first, so that a leader's corrupt snapshot does not replace a follower's data. */
   private void offerSnapshot(Call call, InstallSnapshotRequest request) {
+    SnapshotUploads uploads = host.snapshotUploads();
+    long readerId = uploads.addUpload(request.getUri());
+    InvokeCallback callback =
+        (response, failure) -> {
+          uploads.removeUpload(readerId);
+          call.callback().complete(response, failure);
+        };
     try {
       snapshots.verifyBeforeSending(request.getMeta());
-      sendCall(call, RaftMethod.INSTALL_SNAPSHOT, Lane.SNAPSHOT, host.workers());
+      sendCall(
+          new Call(
+              call.nodeId(),
+              request,
+              callback,
+              call.timeout(),
+              () -> uploads.getIdleNanos(readerId)),
+          RaftMethod.INSTALL_SNAPSHOT,
+          Lane.SNAPSHOT,
+          host.workers());
     } catch (ReplicationException e) {
-      call.callback().complete(null, e);
+      callback.complete(null, e);
     }
   }
 
@@ -313,6 +352,11 @@ final class ReplicaRpcClient implements RpcClient {
             } catch (ReplicationException e) {
               onFailure(e);
             }
+          }
+
+          @Override
+          public long getIdleNanos() {
+            return call.idleNanos().getAsLong();
           }
 
           @Override

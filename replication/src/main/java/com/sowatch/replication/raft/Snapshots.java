@@ -12,7 +12,10 @@ import com.sowatch.replication.storage.SnapshotStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Decides when a replica takes a snapshot, writes it, and checks it before it is sent. */
 final class Snapshots {
@@ -30,6 +33,7 @@ final class Snapshots {
   private final SnapshotStore store;
   private final Quarantine quarantine;
   private volatile long lastSnapshotBytes;
+  private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private long remainingBytes;
   private long verifiedIndex;
   private long verifiedAtNanos;
@@ -44,6 +48,7 @@ final class Snapshots {
 
   /** Counts an applied entry, on the apply thread. */
   void countEntry(int sizeBytes) {
+    bytesSinceSnapshot.addAndGet(sizeBytes);
     remainingBytes -= sizeBytes + ENTRY_OVERHEAD_BYTES;
     if (remainingBytes <= 0) {
       remainingBytes = drawInterval();
@@ -52,7 +57,20 @@ final class Snapshots {
     }
   }
 
+  /**
+   * Takes a snapshot if a replica whose log ends at {@code lastIndex} would otherwise receive more
+   * bytes of entries than a snapshot has. Waits for up to {@code timeout}, and ignores a failure.
+   */
+  void compactForReplica(long lastIndex, Duration timeout) throws InterruptedException {
+    if (lastIndex < node.getSnapshotIndex() && bytesSinceSnapshot.get() > lastSnapshotBytes) {
+      var completion = new CountDownLatch(1);
+      node.getNode().snapshot(_ -> completion.countDown());
+      var _ = completion.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
   void saveInBackground(SnapshotWriter writer, StateMachine.Snapshot snapshot, Closure done) {
+    bytesSinceSnapshot.set(0);
     Runnable save =
         () -> {
           try {

@@ -75,7 +75,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     var idleTimer = new IdleStateHandler(READ_TIMEOUT_SECONDS, KEEPALIVE_INTERVAL_SECONDS, 0);
     // The frames of all groups that one iteration of the loop writes share a record and a packet.
     var flushes = new FlushConsolidationHandler(MAX_FRAMES_PER_FLUSH, true);
-    channel.pipeline().addLast(idleTimer, tls, flushes, Frame.createSplitter(), this);
+    channel
+        .pipeline()
+        .addLast(idleTimer, tls, flushes, new ChunkedWriter(channel), Frame.createSplitter(), this);
   }
 
   /** A new founding id precedes {@code frame} in a keepalive. */

@@ -9,5 +9,10 @@ public enum Lane {
   /** Snapshot transfers. */
   SNAPSHOT,
   /** Requests of the {@link com.sowatch.replication.Messenger}. */
-  MESSENGER
+  MESSENGER;
+
+  /** Returns whether a request's timeout restarts whenever an earlier request is answered. */
+  boolean hasProgressTimeouts() {
+    return this == LOG || this == SNAPSHOT;
+  }
 }

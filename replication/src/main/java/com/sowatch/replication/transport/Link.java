@@ -60,7 +60,7 @@ final class Link {
     try {
       loop.execute(() -> {
         try {
-          openConnection().sendRequest(name, payload, deadlineNanos, callback, release);
+          openConnection().sendRequest(name, payload, deadlineNanos, timeout, callback, release);
         } catch (ReplicationException e) {
           release.run();
           callback.onFailure(e);
@@ -99,7 +99,7 @@ final class Link {
     nextConnectNanos = nowNanos + RECONNECT_INTERVAL_NANOS;
     String greeting = Frame.formatGreeting(settings.clusterId(), nodeId);
     var hello = new Frame(Frame.Kind.HELLO, settings.nodeId(), greeting);
-    connection = new OutboundConnection(loop, context, address, nodeId, hello);
+    connection = new OutboundConnection(loop, context, address, nodeId, lane, hello);
     connectedAddress = address;
     relocationNanos = null;
     return connection;

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,20 +23,29 @@ import org.jspecify.annotations.Nullable;
 final class OutboundConnection extends Connection {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
-  private record PendingRequest(Transport.Callback callback, Future<?> timer) {}
+  private record PendingRequest(Transport.Callback callback, Duration timeout, Future<?> timer) {}
 
   private final int nodeId;
+  private final Lane lane;
   private final String greeting;
   private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
   private final ChannelFuture connectFuture;
   private long nextRequestId;
+  private long lastAnsweredId = Long.MAX_VALUE;
+  private long lastAnswerNanos;
   private boolean wasEstablished;
   private @Nullable String closeReason;
 
   OutboundConnection(
-      EventLoop loop, Context context, InetSocketAddress address, int nodeId, Frame hello) {
+      EventLoop loop,
+      Context context,
+      InetSocketAddress address,
+      int nodeId,
+      Lane lane,
+      Frame hello) {
     super(context);
     this.nodeId = nodeId;
+    this.lane = lane;
     this.greeting = hello.text();
     connectFuture =
         new Bootstrap()
@@ -80,16 +90,11 @@ final class OutboundConnection extends Connection {
       String name,
       byte[] payload,
       long deadlineNanos,
+      Duration timeout,
       Transport.Callback callback,
       Runnable onWritten) {
     long id = nextRequestId++;
-    // A timer that is cancelled in time never wakes the loop, unlike a periodic check.
-    Future<?> timer =
-        connectFuture
-            .channel()
-            .eventLoop()
-            .schedule(() -> expireRequest(id), deadlineNanos - System.nanoTime(), NANOSECONDS);
-    pendingRequests.put(id, new PendingRequest(callback, timer));
+    awaitResponse(id, callback, timeout, deadlineNanos - System.nanoTime());
     var frame = new Frame(Frame.Kind.REQUEST, id, name, payload);
     connectFuture.addListener(result -> {
       if (result.isSuccess()) {
@@ -119,6 +124,10 @@ final class OutboundConnection extends Connection {
       }
       return;
     }
+    if (lane.hasProgressTimeouts()) {
+      lastAnsweredId = frame.id();
+      lastAnswerNanos = System.nanoTime();
+    }
     PendingRequest request = pendingRequests.remove(frame.id());
     if (request == null) {
       return; // It has timed out.
@@ -141,9 +150,30 @@ final class OutboundConnection extends Connection {
     }
   }
 
+  private void awaitResponse(
+      long id, Transport.Callback callback, Duration timeout, long delayNanos) {
+    // A timer that is cancelled in time never wakes the loop, unlike a periodic check.
+    Future<?> timer =
+        connectFuture
+            .channel()
+            .eventLoop()
+            .schedule(() -> expireRequest(id), delayNanos, NANOSECONDS);
+    pendingRequests.put(id, new PendingRequest(callback, timeout, timer));
+  }
+
   private void expireRequest(long id) {
     PendingRequest request = pendingRequests.remove(id);
-    if (request != null) {
+    if (request == null) {
+      return;
+    }
+    long idleNanos = request.callback().getIdleNanos();
+    if (lastAnsweredId < id) {
+      idleNanos = Math.min(idleNanos, System.nanoTime() - lastAnswerNanos);
+    }
+    long remainingNanos = request.timeout().toNanos() - idleNanos;
+    if (remainingNanos > 0) {
+      awaitResponse(id, request.callback(), request.timeout(), remainingNanos);
+    } else {
       failRequest(request, "did not respond within the timeout");
     }
   }

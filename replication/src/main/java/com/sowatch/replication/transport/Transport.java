@@ -49,6 +49,11 @@ public final class Transport implements AutoCloseable {
     void onResponse(byte[] response);
 
     void onFailure(ReplicationException failure);
+
+    /** Returns the time since the request last made progress, from when its timeout counts. */
+    default long getIdleNanos() {
+      return Long.MAX_VALUE;
+    }
   }
 
   /** The outcome of a TCP connection attempt. */

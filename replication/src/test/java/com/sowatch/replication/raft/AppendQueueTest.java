@@ -1,6 +1,8 @@
 package com.sowatch.replication.raft;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sowatch.replication.ReplicationException;
 import java.time.Duration;
@@ -8,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class AppendQueueTest {
@@ -41,7 +45,8 @@ class AppendQueueTest {
         () -> {
           throw new ReplicationException("the send queue is full");
         };
-    queue.submitAppend(BYTES_PER_50_MS, true, failingSend, _ -> events.add("failure"));
+    queue.submitAppend(
+        BYTES_PER_50_MS, true, failingSend, completedFuture(true), _ -> events.add("failure"));
     submitAppend("next", 100, false);
 
     runTasks();
@@ -49,8 +54,30 @@ class AppendQueueTest {
     assertThat(events).containsExactly("failure", "next");
   }
 
+  @Test
+  void catchUpWaitsForAResponseWhileItsWindowIsFull() throws InterruptedException {
+    var completion = new CompletableFuture<Boolean>();
+    var sendCount = new AtomicInteger();
+    for (int count = 0; count <= AppendQueue.MAX_PENDING_THROTTLED_COUNT; count++) {
+      queue.submitAppend(64 << 10, true, sendCount::incrementAndGet, completion, _ -> {});
+    }
+
+    Thread worker = Thread.ofPlatform().daemon().start(this::runTasks);
+    await().until(() -> worker.getState() == Thread.State.WAITING || !worker.isAlive());
+    assertThat(sendCount).hasValue(AppendQueue.MAX_PENDING_THROTTLED_COUNT);
+
+    completion.complete(true);
+    worker.join();
+    assertThat(sendCount).hasValue(AppendQueue.MAX_PENDING_THROTTLED_COUNT + 1);
+  }
+
   private void submitAppend(String name, int byteCount, boolean isLagging) {
-    queue.submitAppend(byteCount, isLagging, () -> events.add(name), _ -> events.add("failure"));
+    queue.submitAppend(
+        byteCount,
+        isLagging,
+        () -> events.add(name),
+        completedFuture(true),
+        _ -> events.add("failure"));
   }
 
   private void runTasks() {

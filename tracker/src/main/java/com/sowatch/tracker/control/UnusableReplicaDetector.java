@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds replicas that do not work although their tracker reports: the target of a move that does
@@ -12,7 +13,9 @@ import java.util.Map;
  * disk.
  */
 final class UnusableReplicaDetector {
-  /** Longer than one attempt at a change of members. */
+  /**
+   * Counts from the last progress of the target. Longer than one attempt at a change of members.
+   */
   static final int MOVE_TIMEOUT_MS = 90_000;
 
   /** For a target that has not even learned the group's term. */
@@ -28,7 +31,11 @@ final class UnusableReplicaDetector {
 
   private record Failures(long firstMs, long lastMs) {}
 
+  /** The best values so far: a download that restarts, or a lag that grows, is no progress. */
+  private record Progress(long maxDownloadOffset, long minLagEntries, long timeMs) {}
+
   private final long replacementTimeoutMs;
+  private final Map<Target, Progress> progressByTarget = new HashMap<>();
   private final Map<Target, Failures> failuresByTarget = new HashMap<>();
   private final Map<Placement, Long> startMsByGroup = new HashMap<>();
   private final Map<Target, Long> retryMsByTarget = new HashMap<>();
@@ -68,6 +75,13 @@ final class UnusableReplicaDetector {
   private void recordMoves(ClusterView view, long nowMs) {
     List<Placement> groups = view.layout().groups().stream().filter(Placement::isChanging).toList();
     startMsByGroup.keySet().retainAll(groups);
+    progressByTarget
+        .keySet()
+        .removeIf(target ->
+            groups.stream()
+                .noneMatch(group ->
+                    group.groupId().equals(target.groupId)
+                        && group.replicaIds().contains(target.nodeId)));
     for (Placement group : groups) {
       ReplicaStatus leader = view.findLeader(group);
       if (leader == null) {
@@ -80,13 +94,36 @@ final class UnusableReplicaDetector {
       long durationMs = nowMs - startMsByGroup.computeIfAbsent(group, _ -> nowMs);
       for (int nodeId : group.replicaIds()) {
         ReplicaStatus replica = view.findReplica(nodeId, group);
+        var target = new Target(group.groupId(), nodeId);
+        long idleMs = Math.min(durationMs, recordProgress(target, leader, replica, nowMs));
         boolean hasContact = replica != null && replica.term() > 0;
         if (!leader.memberIds().contains(nodeId)
-            && durationMs >= (hasContact ? MOVE_TIMEOUT_MS : CONTACT_TIMEOUT_MS)) {
-          retryMsByTarget.put(new Target(group.groupId(), nodeId), nowMs + RETRY_DELAY_MS);
+            && idleMs >= (hasContact ? MOVE_TIMEOUT_MS : CONTACT_TIMEOUT_MS)) {
+          retryMsByTarget.put(target, nowMs + RETRY_DELAY_MS);
         }
       }
     }
+  }
+
+  /** Returns the time since the last progress of {@code target}, or since its first report. */
+  private long recordProgress(
+      Target target, ReplicaStatus leader, @Nullable ReplicaStatus replica, long nowMs) {
+    Progress best = progressByTarget.get(target);
+    if (replica != null) {
+      long offset = replica.downloadOffset();
+      long lagEntries = leader.lastLogIndex() - replica.lastLogIndex();
+      if (best == null) {
+        best = new Progress(offset, lagEntries, nowMs);
+      } else if (offset > best.maxDownloadOffset || lagEntries < best.minLagEntries) {
+        best =
+            new Progress(
+                Math.max(offset, best.maxDownloadOffset),
+                Math.min(lagEntries, best.minLagEntries),
+                nowMs);
+      }
+      progressByTarget.put(target, best);
+    }
+    return best == null ? Long.MAX_VALUE : nowMs - best.timeMs;
   }
 
   boolean isUnusable(Placement group, int nodeId) {

@@ -26,6 +26,7 @@ abstract class ModelCluster {
   final Map<Integer, Long> mapVersions = new HashMap<>();
   final Map<Integer, CopyPlan> completedCopyPlans = new HashMap<>();
   final Map<String, Long> terms = new HashMap<>();
+  long downloadOffset;
   final TransferPacer pacer = new TransferPacer();
   final Map<Integer, String> zones = new HashMap<>();
   final Map<Integer, Integer> loggedShardCounts = new HashMap<>();
@@ -172,6 +173,7 @@ abstract class ModelCluster {
         memberIds,
         0,
         0,
+        downloadOffset,
         "");
   }
 

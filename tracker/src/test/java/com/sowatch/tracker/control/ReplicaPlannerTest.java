@@ -124,6 +124,24 @@ class ReplicaPlannerTest extends ModelCluster {
   }
 
   @Test
+  void moveIsAbandonedOnlyOnceItsDownloadStopsAdvancing() {
+    foundCluster(5, 1);
+    deadIds.add(2);
+    var detector = new UnusableReplicaDetector(Duration.ofSeconds(20));
+    int lastProgressMs = 3 * UnusableReplicaDetector.MOVE_TIMEOUT_MS;
+    int endMs = lastProgressMs + UnusableReplicaDetector.MOVE_TIMEOUT_MS;
+    for (int nowMs = 0; nowMs < endMs; nowMs += 500) {
+      downloadOffset = nowMs <= lastProgressMs ? nowMs : nowMs - lastProgressMs; // It restarts.
+      runPlanner(detector, nowMs);
+      assertThat(layout.groups().getFirst().replicaIds()).contains(3);
+    }
+
+    runPlanner(detector, endMs);
+
+    assertThat(layout.groups().getFirst().replicaIds()).doesNotContain(3);
+  }
+
+  @Test
   void targetWithoutContactIsAbandonedSooner() {
     foundCluster(5, 1);
     deadIds.add(2);
