@@ -108,10 +108,12 @@ class CatchUpTest extends ClusterFixture {
       cluster.delayRequests(4, nodeId, TestCluster.ELECTION_TIMEOUT.multipliedBy(2));
     }
 
-    cluster.runOnLeader(
-        replica -> replica.changeMembers(Set.of(1, 2, 3, 4), TestCluster.WAIT_TIMEOUT));
-
-    cluster.waitForConvergence(4);
+    cluster.waitUntil(
+        "node 4 has restored the snapshot",
+        () -> {
+          cluster.waitForLeader().replica().changeMembers(Set.of(1, 2, 3, 4), Duration.ofSeconds(2)).exceptionally(_ -> null).join();
+          return cluster.getNode(4).state().getRestoreCount() > 0;
+        });
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package com.sowatch.replication;
 
+import com.sowatch.replication.raft.RaftReplicas;
 import static com.sowatch.replication.TestCluster.WAIT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,10 +30,7 @@ class ForkedLogTest extends ClusterFixture {
     forkHistory(lostCount, keptCount, isCompacted, lostElectionCount);
 
     cluster.startNodes(3);
-    cluster.runOnLeader(leader -> {
-      restartQuarantinedNodes();
-      return leader.changeMembers(Set.of(1, 2, 3), WAIT_TIMEOUT);
-    });
+    addNode3();
     cluster.moveLeadership(3);
 
     assertThat(cluster.getNode(3).state().getValues())
@@ -40,31 +38,62 @@ class ForkedLogTest extends ClusterFixture {
   }
 
   @Test
-  void votersTakeTheHistoryOfAReturningReplicaThatIsElected() throws Exception {
-    forkHistory(40, 10, false, 0);
-    cluster.stopNodes(1, 2);
+  void votersWithoutLaterEntriesTakeTheLogOfAReturningReplica() throws Exception {
+    rollBackVoters(40, false, 0);
+    cluster.blockTraffic(1, 2);
     cluster.startNodes(3, 1, 2);
-
     cluster.waitUntil(
-        "all replicas have the same values",
-        () -> {
-          restartQuarantinedNodes();
-          return IntStream.of(1, 2, 3)
-              .allMatch(id ->
-                  cluster.getNode(id).state().getValues().equals(listValues(FIRST_LOST_VALUE, 40)));
-        });
+        "nodes 1 and 2 have surveyed the members of node 3",
+        () -> IntStream.of(1, 2).allMatch(id -> RaftReplicas.getSurveyedIds(cluster.getNode(id).replica()).contains(3)));
+
+    cluster.unblockTraffic();
+
+    waitForValues(listValues(FIRST_LOST_VALUE, 40), 1, 2, 3);
   }
 
-  @Test
-  @ExpectedFailure("forked-log")
-  void valuesSinceARollbackOutlastTheElectionOfAReturningReplica() throws Exception {
-    forkHistory(40, 10, false, 0);
+  @ParameterizedTest
+  @CsvSource({"40,10,false,0", "200,10,true,0", "10,40,false,3", "200,10,true,3"})
+  void valuesSinceARollbackOutlastTheElectionOfAReturningReplica(
+      int lostCount, int keptCount, boolean isCompacted, int lostElectionCount) throws Exception {
+    forkHistory(lostCount, keptCount, isCompacted, lostElectionCount);
     cluster.stopNodes(1, 2);
+
     cluster.startNodes(3, 1, 2);
 
     Node leader = cluster.waitForLeader();
+    assertThat(leader.state().getValues()).isEqualTo(listValues(FIRST_KEPT_VALUE, keptCount));
+    addNode3();
+    waitForValues(listValues(FIRST_KEPT_VALUE, keptCount), 1, 2, 3);
+  }
 
-    assertThat(leader.state().getValues()).containsAll(listValues(FIRST_KEPT_VALUE, 10));
+  @Test
+  void voterBesideADeadOneDoesNotElectAReturningReplica() throws Exception {
+    forkHistory(40, 10, false, 0);
+    cluster.startNodes(3);
+    cluster.waitUntil("node 3 recovers", () -> cluster.getStatus(3).detail().isEmpty());
+    cluster.moveLeadership(2);
+
+    cluster.stopNodes(2);
+
+    cluster.assertNoLeaderIsElected();
+    cluster.startNodes(2);
+    addNode3();
+    waitForValues(listValues(FIRST_KEPT_VALUE, 10), 1, 2, 3);
+  }
+
+  /** Node 3 has applied nothing since its start, and its last 64 entries are of other terms. */
+  @Test
+  void forkIsFoundBehindEntriesOfOtherTerms() throws Exception {
+    forkHistory(200, 10, false, 0);
+    for (int count = 0; count < 4; count++) {
+      cluster.moveLeadership(3 - cluster.waitForLeader().id());
+    }
+    commitValues(FIRST_KEPT_VALUE, 300);
+    cluster.startNodes(3);
+
+    addNode3();
+
+    waitForValues(listValues(FIRST_KEPT_VALUE, 300), 1, 2, 3);
   }
 
   @Test
@@ -88,6 +117,13 @@ class ForkedLogTest extends ClusterFixture {
   }
 
   private void forkHistory(int lostCount, int keptCount, boolean isCompacted, int lostElectionCount)
+      throws IOException {
+    rollBackVoters(lostCount, isCompacted, lostElectionCount);
+    cluster.startNodes(1, 2);
+    commitValues(FIRST_KEPT_VALUE, keptCount);
+  }
+
+  private void rollBackVoters(int lostCount, boolean isCompacted, int lostElectionCount)
       throws IOException {
     if (isCompacted) {
       cluster.useFrequentSnapshots();
@@ -114,8 +150,19 @@ class ForkedLogTest extends ClusterFixture {
 
     cluster.restoreDisk(1);
     cluster.restoreDisk(2);
-    cluster.startNodes(1, 2);
-    commitValues(FIRST_KEPT_VALUE, keptCount);
+  }
+
+  private void addNode3() {
+    cluster.runOnLeader(leader -> {
+      restartQuarantinedNodes();
+      return leader.changeMembers(Set.of(1, 2, 3), WAIT_TIMEOUT);
+    });
+  }
+
+  private void waitForValues(List<Integer> expected, int... nodeIds) {
+    cluster.waitUntil(
+        "the replicas have the expected values",
+        () -> IntStream.of(nodeIds).allMatch(id -> cluster.getNode(id).state().getValues().equals(expected)));
   }
 
   private void commitValues(int firstValue, int count) {

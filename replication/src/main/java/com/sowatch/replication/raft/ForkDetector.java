@@ -1,5 +1,8 @@
 package com.sowatch.replication.raft;
 
+import java.util.Collections;
+import java.util.Optional;
+import static java.util.Objects.requireNonNull;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.storage.ReplicaStorage;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * own. See journal/bugs/forked-shard-log.md. Blocks.
  */
 final class ForkDetector {
-  /** Histories do not converge again, so the last common indexes show a fork of any age. */
+  /** Histories do not converge again, so the last entries of equal terms show any fork. */
   private static final int COMPARED_ENTRY_COUNT = 64;
 
   private final JraftNode node;
@@ -56,7 +59,7 @@ final class ForkDetector {
    */
   void checkReplica(int nodeId, long term) {
     LogDigest digest = members.fetchDigest(nodeId, storage.getLastLogIndex());
-    if (digest == null || !isForked(digest, term)) {
+    if (digest == null || !(isForked(digest, term) || hasForkedPrefix(nodeId, digest))) {
       return;
     }
     if (isCurrentLeader(term)) {
@@ -70,9 +73,33 @@ final class ForkDetector {
     long ownTerm = node.getEntryTerm(digest.appliedIndex());
     return digest.lastEntryTerm() > term
         || digest.appliedIndex() > node.getLastLogId().getIndex()
-        || (ownTerm != 0 && digest.appliedEntryTerm() != 0 && ownTerm != digest.appliedEntryTerm())
-        || digest.entries().entrySet().stream()
-            .anyMatch(each -> hasOtherData(each.getKey(), each.getValue()));
+        || (ownTerm != 0 && digest.appliedEntryTerm() != 0 && ownTerm != digest.appliedEntryTerm());
+  }
+
+  /** Raft keeps all up to the last entry whose term matches, so the entries that end there count. */
+  private boolean hasForkedPrefix(int nodeId, LogDigest lastDigest) {
+    LogDigest digest = lastDigest;
+    while (digest != null && !digest.entries().isEmpty()) {
+      if (digest.entries().entrySet().stream()
+          .anyMatch(each -> hasOtherData(each.getKey(), each.getValue()))) {
+        return true;
+      }
+      long lastIndex = Collections.max(digest.entries().keySet());
+      long firstIndex = Collections.min(digest.entries().keySet());
+      if (hasEqualTerm(digest, lastIndex) || firstIndex <= node.getFirstLogIndex()) {
+        return false;
+      }
+      digest = members.fetchDigest(nodeId, findLastMatch(digest).orElse(firstIndex - 1));
+    }
+    return false;
+  }
+
+  private Optional<Long> findLastMatch(LogDigest digest) {
+    return digest.entries().keySet().stream().filter(index -> hasEqualTerm(digest, index)).max(Long::compare);
+  }
+
+  private boolean hasEqualTerm(LogDigest digest, long index) {
+    return requireNonNull(digest.entries().get(index)).term() == node.getEntryTerm(index);
   }
 
   private boolean hasOtherData(long index, LogDigest.Entry entry) {

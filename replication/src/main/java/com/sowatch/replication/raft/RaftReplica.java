@@ -59,6 +59,7 @@ public final class RaftReplica implements Replica {
   private final ReplicaRpcClient rpcClient;
   private final ApplyAdapter applier;
   private final ForkDetector forks;
+  private final LostHistoryFilter lostHistories;
   private final Recovery recovery;
   private final GroupOperations operations;
   private final AtomicBoolean isIncarnationWritePending = new AtomicBoolean();
@@ -105,7 +106,8 @@ public final class RaftReplica implements Replica {
     forks = new ForkDetector(node, storage, members);
     applier =
         new ApplyAdapter(host, node, stateMachine, snapshots, quarantine, this::checkFollowers);
-    recovery = new Recovery(selfId, node, gate, members, this.initialMemberIds);
+    lostHistories = new LostHistoryFilter(selfId, node, members, host.workers());
+    recovery = new Recovery(selfId, node, gate, members, lostHistories, this.initialMemberIds);
     var catchUp = new CatchUp(node, snapshots, host.workers());
     operations =
         new GroupOperations(selfId, node, members, forks, catchUp, applier::getLeaderId, timeout);
@@ -312,6 +314,10 @@ public final class RaftReplica implements Replica {
       quarantine.enter(
           "superseded", new ReplicationException("another replica has run with this node id"));
     }
+  }
+
+  LostHistoryFilter getLostHistoryFilter() {
+    return lostHistories;
   }
 
   ForkDetector getForkDetector() {

@@ -99,7 +99,8 @@ public final class RaftRequestRouter {
         replica,
         _ -> {
           if (!replica.getGate().isVoteAllowed(request)
-              || (request.getPreVote() && !replica.allowPreVote(senderId, request))) {
+              || (request.getPreVote() && !replica.allowPreVote(senderId, request))
+ || replica.getLostHistoryFilter().isLostCandidate(senderId, request)) {
             return createVoteResponse(replica, false);
           }
           if (!request.getPreVote()) {

@@ -22,6 +22,7 @@ final class Recovery {
   private final JraftNode node;
   private final RecoveryGate gate;
   private final MemberClient members;
+  private final LostHistoryFilter lostHistories;
   private Set<Integer> knownMemberIds;
   private volatile String detail = "starting";
 
@@ -33,11 +34,13 @@ final class Recovery {
       JraftNode node,
       RecoveryGate gate,
       MemberClient members,
+      LostHistoryFilter lostHistories,
       Set<Integer> initialMemberIds) {
     this.selfId = selfId;
     this.node = node;
     this.gate = gate;
     this.members = members;
+    this.lostHistories = lostHistories;
     this.knownMemberIds = initialMemberIds;
     // Such a group never changes its members.
     confirmedHostIds = initialMemberIds.size() == 1 ? initialMemberIds : null;
@@ -79,6 +82,7 @@ final class Recovery {
     if (!survey.states().containsKey(selfId)) {
       return;
     }
+    lostHistories.clearLostLogs(survey.states());
     Set<Integer> otherVoterIds =
         RecoveryRule.findBestState(selfId, survey.states()).memberIds().stream()
             .filter(nodeId -> nodeId != selfId && survey.states().containsKey(nodeId))

@@ -26,6 +26,9 @@ final class RecoveryRule {
   /** The survey was not enough. The next one should include {@code memberIds}. */
   record Waiting(String reason, Set<Integer> memberIds) implements Verdict {}
 
+  /** A larger set is the union of both halves of a change, whose quorums it does not show. */
+  private static final int MAX_CONFIRMED_MEMBER_COUNT = 3;
+
   private RecoveryRule() {}
 
   /**
@@ -65,6 +68,30 @@ final class RecoveryRule {
     return new Bounds(
         states.values().stream().mapToLong(MemberState::term).max().orElseThrow(),
         members.stream().map(MemberState::lastLogId).max(Comparator.naturalOrder()).orElseThrow());
+  }
+
+  /**
+   * Returns members that include {@code selfId} and that no committed change has replaced, or an
+   * empty set if {@code states} prove that of none. Such a change would be in a log of each quorum,
+   * and at most one disk that has not recovered is old. So no other node has committed entries that
+   * these members lack.
+   */
+  static Set<Integer> findConfirmedMemberIds(int selfId, Map<Integer, MemberState> states) {
+    return states.values().stream()
+        .map(MemberState::memberIds)
+        .filter(ids -> ids.contains(selfId) && ids.size() > 1 && ids.size() <= MAX_CONFIRMED_MEMBER_COUNT)
+        .filter(ids -> {
+          List<MemberState> agreeingStates =
+              ids.stream()
+                  .filter(states::containsKey)
+                  .map(states::get)
+                  .filter(state -> state.memberIds().equals(ids) && state.lastLogId().getIndex() > 0)
+                  .toList();
+          return agreeingStates.size() == ids.size()
+              || agreeingStates.stream().filter(MemberState::isRecovered).count() > (ids.size() - 1) / 2;
+        })
+        .findFirst()
+        .orElse(Set.of());
   }
 
   /** Only the best log is sure to name the current members. Ties go to the replica's own. */

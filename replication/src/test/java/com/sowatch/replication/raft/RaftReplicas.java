@@ -31,6 +31,11 @@ import org.apache.commons.lang3.reflect.MethodUtils;
 public final class RaftReplicas {
   private RaftReplicas() {}
 
+  /** Returns the nodes that the next survey of a recovering replica asks. */
+  public static Set<?> getSurveyedIds(Replica replica) {
+    return (Set<?>) Failable.get(() -> FieldUtils.readField(FieldUtils.readField(replica, "recovery", true), "knownMemberIds", true));
+  }
+
   /** Makes each write of a recovered replica's term or vote take {@code delay}. */
   public static void delayVoteWrites(Replica replica, Duration delay) {
     ((RaftReplica) replica)

@@ -49,7 +49,7 @@ class VoteConfirmationTest {
     }
     var gate = new RecoveryGate();
     gate.markRecovered();
-    var host = new HostContext(createSettings(4), transports.get(4), workers, workers, null, null);
+    var host = new HostContext(createSettings(4), transports.get(4), workers, workers, null, null, null);
     candidate =
         new ReplicaRpcClient(
             host,
