@@ -30,6 +30,7 @@
 /* An entry is 4 * term + voters. Index 0 holds the founders. */
 typedef Node {
   byte entries[MAX_LENGTH + 1]; byte lastIndex; byte term; byte role;
+  bool isDiskCurrent;                           /* WatermarkGuard */
   byte minLogId;                                /* RecoveryRule.Bounds */
   byte matchIndexes[3]; byte commitIndex        /* of a leader */
 }
@@ -70,7 +71,8 @@ inline adoptTerm(id, newTerm) {
 inline finishRecovery(id) {
   if
   :: nodes[id].role == CATCHING_UP && LOG_ID(id) >= nodes[id].minLogId ->
-    nodes[id].role = FOLLOWER; nodes[id].minLogId = 0; lostDiskSet = lostDiskSet & ~(1 << id)
+    nodes[id].role = FOLLOWER; nodes[id].minLogId = 0; nodes[id].isDiskCurrent = true;
+    lostDiskSet = lostDiskSet & ~(1 << id)
   :: else
   fi
 }
@@ -113,12 +115,12 @@ inline replicateLog(id, followerId) {
   advanceCommit(id)
 }
 
-/* RecoveryRule.evaluateStates, on the answers of answerSet. */
-inline surveyMembers(id, answerSet) {
+/* RecoveryRule.evaluateStates, on the terms of answerSet and the logs of logSet. */
+inline surveyMembers(id, answerSet, logSet) {
   bestId = id;
   maxTerm = 0;
   for (i : 0 .. 2) {
-    bestId = (CONTAINS(answerSet, i) && LOG_ID(i) > LOG_ID(bestId) -> i : bestId);
+    bestId = (CONTAINS(logSet, i) && LOG_ID(i) > LOG_ID(bestId) -> i : bestId);
     maxTerm = (CONTAINS(answerSet, i) && nodes[i].term > maxTerm -> nodes[i].term : maxTerm)
   }
   memberSet = MEMBERS(bestId);
@@ -126,7 +128,7 @@ inline surveyMembers(id, answerSet) {
 #ifdef NO_FULL_SURVEY
   :: IS_QUORUM(answerSet, VOTERS(bestId)) ->
 #else
-  :: (memberSet & ~answerSet) == 0 ->
+  :: (memberSet & ~answerSet) == 0 || (nodes[id].isDiskCurrent && memberSet == 7) ->
 #endif
 #ifndef NO_TERM_BOUND
     nodes[id].term = maxTerm;
@@ -134,7 +136,7 @@ inline surveyMembers(id, answerSet) {
 #ifndef NO_LOG_BOUND
     for (i : 0 .. 2) {
       nodes[id].minLogId =
-        (CONTAINS(memberSet, i) && CONTAINS(answerSet, i) && LOG_ID(i) > nodes[id].minLogId
+        (CONTAINS(memberSet, i) && CONTAINS(logSet, i) && LOG_ID(i) > nodes[id].minLogId
           -> LOG_ID(i) : nodes[id].minLogId)
     }
 #endif
@@ -152,11 +154,22 @@ inline surveyMembers(id, answerSet) {
     && nodes[followerId].term <= nodes[id].term && LAST_ENTRY(id) / 4 == nodes[id].term)
 #define CAN_APPEND (nodes[_pid].role == LEADER && nodes[_pid].lastIndex < MAX_LENGTH)
 #define HAS_COMMITTED (nodes[_pid].commitIndex == nodes[_pid].lastIndex && nodes[_pid].commitIndex > 0)
+/* RecoveryRule.findConfirmedMemberIds */
+#define NAMES_TWO_VOTERS(id) (VOTERS(id) == FENCED)
+#ifdef NO_CONFIRMED_MEMBERS
+#define IS_FENCING_CONFIRMED true
+#else
+#define IS_FENCING_CONFIRMED \
+  ((NAMES_TWO_VOTERS(0) && NAMES_TWO_VOTERS(1)) \
+    || (NAMES_TWO_VOTERS(0) && nodes[0].role >= FOLLOWER) \
+    || (NAMES_TWO_VOTERS(1) && nodes[1].role >= FOLLOWER))
+#endif
+#define WITHOUT(id) (7 & ~(1 << (id)))
 #define NEXT_ID ((_pid + 1) % 3)
 #define PREVIOUS_ID ((_pid + 2) % 3)
 
 active [3] proctype Replica() {
-  nodes[_pid].role = FOLLOWER;
+  d_step { nodes[_pid].role = FOLLOWER; nodes[_pid].isDiskCurrent = true }
 end:
   do
   :: d_step { CAN_ELECT(_pid, NEXT_ID) -> runElection(_pid, NEXT_ID) }
@@ -195,10 +208,22 @@ end:
     :: (lostDiskSet & ~(1 << _pid)) == 0 && nodes[_pid].lastIndex > 0 ->
       lostDiskSet = 1 << _pid; LAST_ENTRY(_pid) = 0; nodes[_pid].lastIndex--
     :: break
-    od
+    od;
+    /* The watermark shows an old disk. A reboot deletes the watermark. */
+    if
+#ifndef NO_WATERMARK
+    :: !CONTAINS(lostDiskSet, _pid)
+#else
+    :: true
+#endif
+    :: nodes[_pid].isDiskCurrent = false
+    fi
   }
-  :: d_step { nodes[_pid].role == SURVEYING -> surveyMembers(_pid, 7) }
-  :: d_step { nodes[_pid].role == SURVEYING -> surveyMembers(_pid, (7 & ~(1 << NEXT_ID))) }
-  :: d_step { nodes[_pid].role == SURVEYING -> surveyMembers(_pid, (7 & ~(1 << PREVIOUS_ID))) }
+  :: d_step { nodes[_pid].role == SURVEYING -> surveyMembers(_pid, 7, 7) }
+  :: d_step { nodes[_pid].role == SURVEYING -> surveyMembers(_pid, WITHOUT(NEXT_ID), WITHOUT(NEXT_ID)) }
+  :: d_step { nodes[_pid].role == SURVEYING -> surveyMembers(_pid, WITHOUT(PREVIOUS_ID), WITHOUT(PREVIOUS_ID)) }
+
+  /* LostHistoryFilter, which here may take any log of node 2 for a lost history. */
+  :: d_step { nodes[_pid].role == SURVEYING && _pid != 2 && IS_FENCING_CONFIRMED -> surveyMembers(_pid, 7, 3) }
   od
 }

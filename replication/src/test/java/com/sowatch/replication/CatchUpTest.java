@@ -111,7 +111,12 @@ class CatchUpTest extends ClusterFixture {
     cluster.waitUntil(
         "node 4 has restored the snapshot",
         () -> {
-          cluster.waitForLeader().replica().changeMembers(Set.of(1, 2, 3, 4), Duration.ofSeconds(2)).exceptionally(_ -> null).join();
+          cluster
+              .waitForLeader()
+              .replica()
+              .changeMembers(Set.of(1, 2, 3, 4), Duration.ofSeconds(2))
+              .exceptionally(_ -> null)
+              .join();
           return cluster.getNode(4).state().getRestoreCount() > 0;
         });
   }

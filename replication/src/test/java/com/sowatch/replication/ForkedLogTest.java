@@ -1,11 +1,10 @@
 package com.sowatch.replication;
 
-import com.sowatch.replication.raft.RaftReplicas;
 import static com.sowatch.replication.TestCluster.WAIT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.replication.TestCluster.Node;
-import com.sowatch.testing.ExpectedFailure;
+import com.sowatch.replication.raft.RaftReplicas;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -44,7 +43,10 @@ class ForkedLogTest extends ClusterFixture {
     cluster.startNodes(3, 1, 2);
     cluster.waitUntil(
         "nodes 1 and 2 have surveyed the members of node 3",
-        () -> IntStream.of(1, 2).allMatch(id -> RaftReplicas.getSurveyedIds(cluster.getNode(id).replica()).contains(3)));
+        () ->
+            IntStream.of(1, 2)
+                .allMatch(
+                    id -> RaftReplicas.getSurveyedIds(cluster.getNode(id).replica()).contains(3)));
 
     cluster.unblockTraffic();
 
@@ -162,7 +164,9 @@ class ForkedLogTest extends ClusterFixture {
   private void waitForValues(List<Integer> expected, int... nodeIds) {
     cluster.waitUntil(
         "the replicas have the expected values",
-        () -> IntStream.of(nodeIds).allMatch(id -> cluster.getNode(id).state().getValues().equals(expected)));
+        () ->
+            IntStream.of(nodeIds)
+                .allMatch(id -> cluster.getNode(id).state().getValues().equals(expected)));
   }
 
   private void commitValues(int firstValue, int count) {

@@ -35,6 +35,54 @@ class RandomFaultTest extends ClusterFixture {
     }
   }
 
+  /** A disk is intact or an old copy. No leader may lack an entry, whoever stays down. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void restartBesideDeadVoterLosesNoAcknowledgedEntry(long seed) throws Exception {
+    var random = new SplittableRandom(seed);
+    cluster.useFrequentSnapshots();
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(10);
+    cluster.waitForConvergence(1, 2, 3);
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      List<Integer> nodeIds = new ArrayList<>(List.of(1, 2, 3));
+      Collections.shuffle(nodeIds, random);
+      restartBesideDeadVoter(random, nodeIds.get(0), nodeIds.get(1), nodeIds.get(2));
+    }
+  }
+
+  private void restartBesideDeadVoter(
+      SplittableRandom random, int victimId, int staleId, int deadId) throws Exception {
+    cluster.blockTraffic(staleId, victimId);
+    cluster.blockTraffic(staleId, deadId);
+    cluster.stopNodes(victimId);
+    cluster.backUpDisk(victimId);
+    cluster.startNodes(victimId);
+    cluster.commitEntries(random.nextInt(1, 80));
+    cluster.proposeWithoutWaiting(random.nextInt(50));
+    cluster.stopNodes(victimId, deadId);
+    if (random.nextBoolean()) {
+      cluster.stopNodes(staleId);
+      cluster.startNodes(staleId);
+    }
+    boolean isDiskIntact = random.nextBoolean();
+    if (!isDiskIntact) {
+      cluster.restoreDisk(victimId);
+    }
+    cluster.unblockTraffic();
+
+    cluster.startNodes(victimId);
+    if (isDiskIntact) {
+      cluster.commitEntries(60);
+    } else {
+      cluster.assertNoLeaderIsElected();
+    }
+
+    cluster.startNodes(deadId);
+    cluster.commitEntries(60);
+    cluster.waitForConvergence(1, 2, 3);
+  }
+
   private void runRound(SplittableRandom random, int victimId, int staleId, int otherId)
       throws Exception {
     cluster.stopNodes(victimId);

@@ -69,6 +69,7 @@ class RecoveryTest extends ClusterFixture {
 
     // Node 2 now hears from all members, but the only one with every entry cannot reach node 3.
     cluster.blockTraffic(1, 3);
+    cluster.clearSharedMemory(1);
     cluster.startNodes(1);
     cluster.assertNoLeaderIsElected();
 
@@ -123,6 +124,8 @@ class RecoveryTest extends ClusterFixture {
   void forcedRecoveryElectsBestSurvivingLog() throws Exception {
     commitWithoutNode3();
     cluster.stopNodes(1, 2, 3);
+    cluster.clearSharedMemory(2);
+    cluster.clearSharedMemory(3);
     cluster.unblockTraffic();
     cluster.startNodes(2, 3);
     Replica staleReplica = cluster.getNode(3).replica();
@@ -528,9 +531,10 @@ class RecoveryTest extends ClusterFixture {
 
   @Test
   @ExpectedFailure("K12")
-  void intactReplicaRestartsBesideDeadVoter() throws Exception {
+  void intactReplicaRebootsBesideDeadVoter() throws Exception {
     commitAndBackUpNode2();
     cluster.stopNodes(1, 2);
+    cluster.clearSharedMemory(2);
 
     cluster.startNodes(2);
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.replication.storage.WatermarkDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -149,6 +150,12 @@ final class TestCluster implements AutoCloseable {
 
   void eraseDisk(int nodeId) throws IOException {
     FileUtils.deleteDirectory(getDataDirectory(nodeId).toFile());
+  }
+
+  /** Makes the next start of a stopped node like one after a reboot. */
+  void clearSharedMemory(int nodeId) throws IOException {
+    FileUtils.deleteDirectory(
+        WatermarkDirectory.getPath(getDataDirectory(nodeId).toRealPath()).toFile());
   }
 
   void backUpDisk(int nodeId) throws IOException {

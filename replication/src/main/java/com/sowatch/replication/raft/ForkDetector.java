@@ -1,12 +1,13 @@
 package com.sowatch.replication.raft;
 
-import java.util.Collections;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.storage.ReplicaStorage;
+import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -76,7 +77,9 @@ final class ForkDetector {
         || (ownTerm != 0 && digest.appliedEntryTerm() != 0 && ownTerm != digest.appliedEntryTerm());
   }
 
-  /** Raft keeps all up to the last entry whose term matches, so the entries that end there count. */
+  /**
+   * Raft keeps all up to the last entry whose term matches, so the entries that end there count.
+   */
   private boolean hasForkedPrefix(int nodeId, LogDigest lastDigest) {
     LogDigest digest = lastDigest;
     while (digest != null && !digest.entries().isEmpty()) {
@@ -95,7 +98,9 @@ final class ForkDetector {
   }
 
   private Optional<Long> findLastMatch(LogDigest digest) {
-    return digest.entries().keySet().stream().filter(index -> hasEqualTerm(digest, index)).max(Long::compare);
+    return digest.entries().keySet().stream()
+        .filter(index -> hasEqualTerm(digest, index))
+        .max(Long::compare);
   }
 
   private boolean hasEqualTerm(LogDigest digest, long index) {

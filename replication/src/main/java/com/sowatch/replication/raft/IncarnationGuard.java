@@ -74,6 +74,11 @@ final class IncarnationGuard {
     return getEntries(nodeId).containsValue(true);
   }
 
+  /** Returns, for each incarnation of {@code nodeId}, whether it is superseded. */
+  synchronized Map<Long, Boolean> copyEntries(int nodeId) {
+    return Map.copyOf(getEntries(nodeId));
+  }
+
   /** {@code listener} runs after each change of the entries, and must not block. */
   synchronized void setListener(Runnable listener) {
     this.listener = listener;

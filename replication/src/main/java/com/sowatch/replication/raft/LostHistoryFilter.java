@@ -59,7 +59,11 @@ final class LostHistoryFilter {
     if (verdict == null
         || !verdict.candidateLogId.equals(logId)
         || nowNanos - verdict.timeNanos > VERDICT_VALIDITY_NANOS) {
-      verdict = new Verdict(logId, nowNanos, CompletableFuture.supplyAsync(() -> checkCandidate(candidateId, logId), workers));
+      verdict =
+          new Verdict(
+              logId,
+              nowNanos,
+              CompletableFuture.supplyAsync(() -> checkCandidate(candidateId, logId), workers));
       verdictsByNodeId.put(candidateId, verdict);
     }
     return verdict.isLost;
@@ -102,7 +106,11 @@ final class LostHistoryFilter {
           && digest.entries().containsKey(lastIndex)
           && memberDigest.entries().containsKey(lastIndex)
           && digest.entries().entrySet().stream()
-              .allMatch(each -> memberDigest.entries().getOrDefault(each.getKey(), each.getValue()).equals(each.getValue()));
+              .allMatch(each ->
+                  memberDigest
+                      .entries()
+                      .getOrDefault(each.getKey(), each.getValue())
+                      .equals(each.getValue()));
     } catch (ReplicationException _) {
       return false;
     }

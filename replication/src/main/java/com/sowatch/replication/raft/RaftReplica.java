@@ -49,6 +49,7 @@ public final class RaftReplica implements Replica {
   private final Set<Integer> initialMemberIds;
   private final StateMachine stateMachine;
   private final MemberClient members;
+  private final WatermarkGuard watermark;
   private final JraftNode node;
   private final RecoveryGate gate = new RecoveryGate();
   private final FailureDetector detector;
@@ -82,7 +83,13 @@ public final class RaftReplica implements Replica {
     members = new MemberClient(groupId, host.transport());
     Optional.ofNullable(storage.getIncarnationFile().getInitialContent())
         .ifPresent(members.getIncarnations()::mergeEntries);
-    members.getIncarnations().setListener(this::scheduleIncarnationWrite);
+    watermark = new WatermarkGuard(selfId, storage.getWatermark(), members.getIncarnations());
+    members
+        .getIncarnations()
+        .setListener(() -> {
+          watermark.recordIncarnations();
+          scheduleIncarnationWrite();
+        });
     this.groupId = groupId;
     this.host = host;
     this.storage = storage;
@@ -107,7 +114,8 @@ public final class RaftReplica implements Replica {
     applier =
         new ApplyAdapter(host, node, stateMachine, snapshots, quarantine, this::checkFollowers);
     lostHistories = new LostHistoryFilter(selfId, node, members, host.workers());
-    recovery = new Recovery(selfId, node, gate, members, lostHistories, this.initialMemberIds);
+    recovery =
+        new Recovery(selfId, node, gate, members, lostHistories, watermark, this.initialMemberIds);
     var catchUp = new CatchUp(node, snapshots, host.workers());
     operations =
         new GroupOperations(selfId, node, members, forks, catchUp, applier::getLeaderId, timeout);
@@ -137,6 +145,7 @@ public final class RaftReplica implements Replica {
       throw new ReplicationException(
           "cannot start group " + groupId + ": " + quarantine.getReason());
     }
+    watermark.verifyDisk(node.getTerm(), node.getLastLogId());
     host.workers().execute(this::runTimers);
   }
 
@@ -311,6 +320,7 @@ public final class RaftReplica implements Replica {
 
   void endIncarnation(long incarnation) {
     if (incarnation == members.getIncarnations().getOwnIncarnation()) {
+      watermark.markSuperseded();
       quarantine.enter(
           "superseded", new ReplicationException("another replica has run with this node id"));
     }

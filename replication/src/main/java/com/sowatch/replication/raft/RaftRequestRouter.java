@@ -100,7 +100,7 @@ public final class RaftRequestRouter {
         _ -> {
           if (!replica.getGate().isVoteAllowed(request)
               || (request.getPreVote() && !replica.allowPreVote(senderId, request))
- || replica.getLostHistoryFilter().isLostCandidate(senderId, request)) {
+              || replica.getLostHistoryFilter().isLostCandidate(senderId, request)) {
             return createVoteResponse(replica, false);
           }
           if (!request.getPreVote()) {

@@ -23,6 +23,7 @@ final class Recovery {
   private final RecoveryGate gate;
   private final MemberClient members;
   private final LostHistoryFilter lostHistories;
+  private final WatermarkGuard watermark;
   private Set<Integer> knownMemberIds;
   private volatile String detail = "starting";
 
@@ -35,12 +36,14 @@ final class Recovery {
       RecoveryGate gate,
       MemberClient members,
       LostHistoryFilter lostHistories,
+      WatermarkGuard watermark,
       Set<Integer> initialMemberIds) {
     this.selfId = selfId;
     this.node = node;
     this.gate = gate;
     this.members = members;
     this.lostHistories = lostHistories;
+    this.watermark = watermark;
     this.knownMemberIds = initialMemberIds;
     // Such a group never changes its members.
     confirmedHostIds = initialMemberIds.size() == 1 ? initialMemberIds : null;
@@ -62,6 +65,7 @@ final class Recovery {
       surveyMembers();
       Bounds bounds = gate.getBounds();
       if (bounds != null && node.getLastLogId().compareTo(bounds.logId()) >= 0) {
+        watermark.markRecovered(node.getTerm(), node.getLastLogId());
         gate.markRecovered();
         LOGGER.info("Group {}: recovered", node.getNode().getGroupId());
         return;
@@ -95,7 +99,8 @@ final class Recovery {
             survey.states().put(nodeId, new MemberState(0, new LogId(0, 0), false, Set.of()));
           }
         });
-    switch (RecoveryRule.evaluateStates(selfId, survey.states(), hostIds)) {
+    switch (RecoveryRule.evaluateStates(
+        selfId, survey.states(), hostIds, watermark.isDiskCurrent())) {
       case Bounds bounds -> {
         knownMemberIds = survey.states().keySet();
         if (gate.getBounds() == null

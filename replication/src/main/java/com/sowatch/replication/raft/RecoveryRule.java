@@ -35,9 +35,13 @@ final class RecoveryRule {
    * Evaluates {@code states}, which must include that of {@code selfId}.
    *
    * @param hostIds includes every node that has a replica; null if that is unknown
+   * @param isDiskCurrent see {@link WatermarkGuard}
    */
   static Verdict evaluateStates(
-      int selfId, Map<Integer, MemberState> states, @Nullable Set<Integer> hostIds) {
+      int selfId,
+      Map<Integer, MemberState> states,
+      @Nullable Set<Integer> hostIds,
+      boolean isDiskCurrent) {
     MemberState best = findBestState(selfId, states);
     Set<Integer> memberIds = best.memberIds();
     if (memberIds.isEmpty()) {
@@ -55,7 +59,9 @@ final class RecoveryRule {
         requiredIds.stream().filter(id -> !states.containsKey(id)).sorted().toList();
     // A node that is being added needs only a majority, or a dead member could not be replaced.
     // Any majority shares a node with the quorum that would have made it a member earlier.
-    int maxMissingCount = memberIds.contains(selfId) ? 0 : (memberIds.size() - 1) / 2;
+    // A current disk has forgotten nothing; the majority would know of a replacement process.
+    int maxMissingCount =
+        memberIds.contains(selfId) && !isDiskCurrent ? 0 : (memberIds.size() - 1) / 2;
     if (missingIds.size() > maxMissingCount) {
       return new Waiting("waiting for members " + missingIds, memberIds);
     }
@@ -79,16 +85,19 @@ final class RecoveryRule {
   static Set<Integer> findConfirmedMemberIds(int selfId, Map<Integer, MemberState> states) {
     return states.values().stream()
         .map(MemberState::memberIds)
-        .filter(ids -> ids.contains(selfId) && ids.size() > 1 && ids.size() <= MAX_CONFIRMED_MEMBER_COUNT)
+        .filter(ids ->
+            ids.contains(selfId) && ids.size() > 1 && ids.size() <= MAX_CONFIRMED_MEMBER_COUNT)
         .filter(ids -> {
           List<MemberState> agreeingStates =
               ids.stream()
                   .filter(states::containsKey)
                   .map(states::get)
-                  .filter(state -> state.memberIds().equals(ids) && state.lastLogId().getIndex() > 0)
+                  .filter(
+                      state -> state.memberIds().equals(ids) && state.lastLogId().getIndex() > 0)
                   .toList();
           return agreeingStates.size() == ids.size()
-              || agreeingStates.stream().filter(MemberState::isRecovered).count() > (ids.size() - 1) / 2;
+              || agreeingStates.stream().filter(MemberState::isRecovered).count()
+                  > (ids.size() - 1) / 2;
         })
         .findFirst()
         .orElse(Set.of());

@@ -44,12 +44,14 @@ public final class DataDirectory implements AutoCloseable {
   private final Path groupsDirectory;
   private final FileChannel lockFile;
   private final WriteAheadLog writeAheadLog;
+  private final WatermarkDirectory watermarks;
 
   private DataDirectory(Path root, FileChannel lockFile) {
     this.root = root;
     this.groupsDirectory = root.resolve("groups");
     this.lockFile = lockFile;
     this.writeAheadLog = new WriteAheadLog(root, WRITE_AHEAD_FILE_BYTES);
+    this.watermarks = WatermarkDirectory.open(root);
   }
 
   /** Creates or locks {@code path}, and refuses one of another format, cluster or node. */
@@ -66,8 +68,13 @@ public final class DataDirectory implements AutoCloseable {
         throw new IOException("data directory " + root + " is in use by another process");
       }
       var directory = new DataDirectory(root, lockFile);
-      directory.bindIdentity(
-          "format " + FORMAT_VERSION + ", cluster " + clusterId + ", node " + nodeId);
+      try {
+        directory.bindIdentity(
+            "format " + FORMAT_VERSION + ", cluster " + clusterId + ", node " + nodeId);
+      } catch (IOException e) {
+        directory.watermarks.close();
+        throw e;
+      }
       return directory;
     } catch (IOException e) {
       IOUtils.closeQuietly(lockFile);
@@ -78,9 +85,8 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Opens and verifies a replica's files. Corrupt ones are set aside, and it starts empty. */
   public ReplicaStorage openReplica(String groupId, long segmentBytes) throws IOException {
-    Path directory = groupsDirectory.resolve(groupId);
     try {
-      return ReplicaStorage.open(directory, writeAheadLog, segmentBytes);
+      return openStorage(groupId, segmentBytes);
     } catch (CorruptDataException e) {
       LOGGER.error(
           "Group {}: {}. Moving its data to {} and recovering from the other members.",
@@ -88,7 +94,7 @@ public final class DataDirectory implements AutoCloseable {
           e.getMessage(),
           getCorruptDirectory(groupId));
       setDataAside(groupId);
-      return ReplicaStorage.open(directory, writeAheadLog, segmentBytes);
+      return openStorage(groupId, segmentBytes);
     }
   }
 
@@ -119,8 +125,20 @@ public final class DataDirectory implements AutoCloseable {
   @Override
   public void close() throws IOException {
     writeAheadLog.close();
+    watermarks.close();
     lockFile.close();
     LOCKED_ROOTS.remove(root);
+  }
+
+  private ReplicaStorage openStorage(String groupId, long segmentBytes) throws IOException {
+    Watermark watermark = watermarks.openWatermark(groupId);
+    try {
+      return ReplicaStorage.open(
+          groupsDirectory.resolve(groupId), writeAheadLog, watermark, segmentBytes);
+    } catch (IOException e) {
+      watermark.close();
+      throw e;
+    }
   }
 
   private void setDataAside(String groupId) throws IOException {

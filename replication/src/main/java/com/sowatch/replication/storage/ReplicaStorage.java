@@ -29,6 +29,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
   private final Path directory;
   private final VoteFile voteFile;
   private final IncarnationFile incarnationFile;
+  private final Watermark watermark;
   private final SegmentLog log;
   private final SnapshotStore snapshots;
 
@@ -36,28 +37,34 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
       Path directory,
       VoteFile voteFile,
       IncarnationFile incarnationFile,
+      Watermark watermark,
       SegmentLog log,
       SnapshotStore snapshots) {
     this.directory = directory;
     this.incarnationFile = incarnationFile;
     this.voteFile = voteFile;
+    this.watermark = watermark;
     this.log = log;
+    log.setAppendListener(watermark::raiseLogId);
     this.snapshots = snapshots;
   }
 
-  static ReplicaStorage open(Path directory, WriteAheadLog writeAheadLog, long segmentBytes)
+  /** Takes ownership of {@code watermark} if it returns. */
+  static ReplicaStorage open(
+      Path directory, WriteAheadLog writeAheadLog, Watermark watermark, long segmentBytes)
       throws IOException {
     DurableFiles.createDirectories(directory);
     if (Files.exists(directory.resolve(FORK_MARKER_NAME))) {
       throw new CorruptDataException(directory, "the log is of another history than the group's");
     }
-    VoteFile voteFile = VoteFile.open(directory.resolve("vote"));
+    VoteFile voteFile = VoteFile.open(directory.resolve("vote"), watermark);
     var incarnationFile = new IncarnationFile(directory.resolve("incarnations"));
     var snapshots = new SnapshotStore(directory.resolve("snapshot"));
     long snapshotIndex = snapshots.open();
     SegmentLog log =
         SegmentLog.open(directory.resolve("log"), writeAheadLog, segmentBytes, System::nanoTime);
-    var storage = new ReplicaStorage(directory, voteFile, incarnationFile, log, snapshots);
+    var storage =
+        new ReplicaStorage(directory, voteFile, incarnationFile, watermark, log, snapshots);
     if (log.getFirstLogIndex() > snapshotIndex + 1) {
       storage.close();
       throw new CorruptDataException(
@@ -116,6 +123,10 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
     return incarnationFile;
   }
 
+  public Watermark getWatermark() {
+    return watermark;
+  }
+
   public SnapshotStore getSnapshots() {
     return snapshots;
   }
@@ -144,5 +155,6 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
   public void close() {
     incarnationFile.close();
     log.shutdown();
+    watermark.close();
   }
 }

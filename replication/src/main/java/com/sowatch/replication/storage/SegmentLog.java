@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
@@ -41,6 +42,7 @@ final class SegmentLog implements LogStorage {
   private final CompactedSegments compactedSegments = new CompactedSegments();
   private final List<ConfigurationEntry> loadedConfigurations = new ArrayList<>();
   private Consumer<IOException> failureHandler = _ -> {};
+  private volatile Consumer<LogId> appendListener = _ -> {};
   private BooleanSupplier mayHaveReader = () -> false;
 
   /** JRaft reads the whole previous entry for its term, on each append and heartbeat. */
@@ -84,6 +86,11 @@ final class SegmentLog implements LogStorage {
       log.shutdown();
       throw e;
     }
+  }
+
+  /** {@code listener} gets the last id of each stored append, before JRaft acknowledges it. */
+  void setAppendListener(Consumer<LogId> listener) {
+    appendListener = listener;
   }
 
   void setFailureHandler(Consumer<IOException> handler) {
@@ -182,7 +189,11 @@ final class SegmentLog implements LogStorage {
     }
     writeAheadLog.commitWrites();
     compactedSegments.closeExpired(nanoClock.getAsLong(), mayHaveReader);
-    return lastIndex <= Math.min(stagedIndex, getLastLogIndex()) ? entries.size() : 0;
+    if (lastIndex > Math.min(stagedIndex, getLastLogIndex())) {
+      return 0;
+    }
+    appendListener.accept(entries.getLast().getId());
+    return entries.size();
   }
 
   /** Deletes whole segments only. JRaft ignores the older entries that remain. */

@@ -24,16 +24,18 @@ final class VoteFile implements RaftMetaStorage {
   private static final int PEER_OFFSET = 12;
 
   private final Path file;
+  private final Watermark watermark;
   private Consumer<IOException> failureHandler = _ -> {};
   private Predicate<PeerId> isVoteValid = _ -> true;
   private volatile long term;
   private PeerId votedFor = PeerId.emptyPeer();
 
-  private VoteFile(Path file) {
+  private VoteFile(Path file, Watermark watermark) {
     this.file = file;
+    this.watermark = watermark;
   }
 
-  static VoteFile open(Path file) throws IOException {
+  static VoteFile open(Path file, Watermark watermark) throws IOException {
     if (!Files.exists(file)) {
       DurableFiles.writeAtomically(file, encodeVote(0, PeerId.emptyPeer()));
     }
@@ -41,7 +43,7 @@ final class VoteFile implements RaftMetaStorage {
     if (content.limit() != FILE_BYTES || content.getInt() != computeChecksum(content)) {
       throw new CorruptDataException(file, "checksum mismatch");
     }
-    var voteFile = new VoteFile(file);
+    var voteFile = new VoteFile(file, watermark);
     voteFile.term = content.getLong();
     voteFile.votedFor.parse(US_ASCII.decode(content).toString().trim());
     return voteFile;
@@ -63,6 +65,7 @@ final class VoteFile implements RaftMetaStorage {
       failureHandler.accept(new IOException("cannot write " + file + ": " + e));
       return false;
     }
+    watermark.raiseTerm(newTerm);
     term = newTerm;
     votedFor = peer;
     return isVoteValid.test(peer);

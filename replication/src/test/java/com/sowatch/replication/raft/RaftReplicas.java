@@ -33,7 +33,10 @@ public final class RaftReplicas {
 
   /** Returns the nodes that the next survey of a recovering replica asks. */
   public static Set<?> getSurveyedIds(Replica replica) {
-    return (Set<?>) Failable.get(() -> FieldUtils.readField(FieldUtils.readField(replica, "recovery", true), "knownMemberIds", true));
+    return (Set<?>)
+        Failable.get(() ->
+            FieldUtils.readField(
+                FieldUtils.readField(replica, "recovery", true), "knownMemberIds", true));
   }
 
   /** Makes each write of a recovered replica's term or vote take {@code delay}. */

@@ -21,18 +21,28 @@ class RecoveryRuleTest {
     MemberState oldLeader = createState(4, 900, 4, MEMBERS);
     MemberState newLeader = createState(6, 120, 5, MEMBERS);
 
-    assertThat(evaluateStates(2, Map.of(1, oldLeader, 2, FOUNDER), null))
+    assertThat(evaluateStates(2, Map.of(1, oldLeader, 2, FOUNDER), null, false))
         .isInstanceOf(Waiting.class);
-    assertThat(evaluateStates(2, Map.of(1, oldLeader, 2, FOUNDER, 3, newLeader), null))
+    assertThat(evaluateStates(2, Map.of(1, oldLeader, 2, FOUNDER, 3, newLeader), null, false))
         .isEqualTo(new Bounds(6, new LogId(120, 5)));
+  }
+
+  @Test
+  void currentDiskNeedsMajorityOfMembers() {
+    MemberState member = createState(4, 10, 4, MEMBERS);
+
+    assertThat(evaluateStates(2, Map.of(2, member), null, true)).isInstanceOf(Waiting.class);
+    assertThat(evaluateStates(2, Map.of(1, member, 2, member), null, true))
+        .isEqualTo(new Bounds(4, new LogId(10, 4)));
   }
 
   @Test
   void addedNodeNeedsMajorityOfMembers() {
     MemberState member = createState(4, 10, 4, MEMBERS);
 
-    assertThat(evaluateStates(4, Map.of(1, member, 4, JOINER), null)).isInstanceOf(Waiting.class);
-    assertThat(evaluateStates(4, Map.of(1, member, 2, member, 4, JOINER), null))
+    assertThat(evaluateStates(4, Map.of(1, member, 4, JOINER), null, false))
+        .isInstanceOf(Waiting.class);
+    assertThat(evaluateStates(4, Map.of(1, member, 2, member, 4, JOINER), null, false))
         .isEqualTo(new Bounds(4, new LogId(10, 4)));
   }
 
@@ -41,7 +51,7 @@ class RecoveryRuleTest {
     MemberState stale = createState(4, 10, 4, MEMBERS);
     MemberState current = createState(4, 20, 4, Set.of(1, 2, 5));
 
-    assertThat(evaluateStates(2, Map.of(1, current, 2, stale, 3, stale), null))
+    assertThat(evaluateStates(2, Map.of(1, current, 2, stale, 3, stale), null, false))
         .isEqualTo(new Waiting("waiting for members [5]", Set.of(1, 2, 5)));
   }
 
@@ -50,15 +60,15 @@ class RecoveryRuleTest {
     MemberState removed = createState(4, 21, 4, Set.of(2, 3));
     MemberState joint = createState(4, 20, 4, MEMBERS);
 
-    assertThat(evaluateStates(2, Map.of(1, removed, 2, joint, 3, joint), null))
+    assertThat(evaluateStates(2, Map.of(1, removed, 2, joint, 3, joint), null, false))
         .isEqualTo(new Bounds(4, new LogId(20, 4)));
   }
 
   @Test
   void creationNeedsEveryFounderToAgree() {
-    assertThat(evaluateStates(1, Map.of(1, FOUNDER, 2, FOUNDER, 3, JOINER), null))
+    assertThat(evaluateStates(1, Map.of(1, FOUNDER, 2, FOUNDER, 3, JOINER), null, false))
         .isInstanceOf(Waiting.class);
-    assertThat(evaluateStates(1, Map.of(1, FOUNDER, 2, FOUNDER, 3, FOUNDER), null))
+    assertThat(evaluateStates(1, Map.of(1, FOUNDER, 2, FOUNDER, 3, FOUNDER), null, false))
         .isEqualTo(new Bounds(0, new LogId(0, 0)));
   }
 

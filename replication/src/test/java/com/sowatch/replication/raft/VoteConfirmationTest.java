@@ -49,7 +49,8 @@ class VoteConfirmationTest {
     }
     var gate = new RecoveryGate();
     gate.markRecovered();
-    var host = new HostContext(createSettings(4), transports.get(4), workers, workers, null, null, null);
+    var host =
+        new HostContext(createSettings(4), transports.get(4), workers, workers, null, null, null);
     candidate =
         new ReplicaRpcClient(
             host,
@@ -72,7 +73,7 @@ class VoteConfirmationTest {
 
     // Node 3 restarts from an old disk. Its survey lets it vote for node 1 in term 6.
     var state = new MemberState(5, new LogId(10, 5), true, Set.of(1, 2, 3));
-    assertThat(RecoveryRule.evaluateStates(3, Map.of(1, state, 2, state, 3, state), null))
+    assertThat(RecoveryRule.evaluateStates(3, Map.of(1, state, 2, state, 3, state), null, false))
         .isEqualTo(new RecoveryRule.Bounds(5, state.lastLogId()));
     refusingIds.add(3);
 

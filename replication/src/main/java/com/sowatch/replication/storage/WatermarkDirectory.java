@@ -1,0 +1,120 @@
+package com.sowatch.replication.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link Watermark} files of one data directory, in shared memory: that outlasts a process, but
+ * not a reboot, and no backup of a disk includes it.
+ *
+ * <pre>
+ * /dev/shm/sowatch-USER/ID.link            a symbolic link to the data directory
+ * /dev/shm/sowatch-USER/ID/lock
+ * /dev/shm/sowatch-USER/ID/GROUP.watermark
+ * </pre>
+ */
+public final class WatermarkDirectory implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WatermarkDirectory.class);
+  private static final Path USER_DIRECTORY =
+      Path.of("/dev/shm", "sowatch-" + System.getProperty("user.name"));
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rwx------");
+  private static final String LINK_SUFFIX = ".link";
+
+  private final Path directory;
+
+  /** Null if shared memory is unusable. */
+  private final @Nullable FileChannel lockFile;
+
+  private WatermarkDirectory(Path directory, @Nullable FileChannel lockFile) {
+    this.directory = directory;
+    this.lockFile = lockFile;
+  }
+
+  /** {@code dataDirectory} must be a real path. */
+  public static Path getPath(Path dataDirectory) {
+    return USER_DIRECTORY.resolve(
+        UUID.nameUUIDFromBytes(dataDirectory.toString().getBytes(UTF_8)).toString());
+  }
+
+  /** Without usable shared memory, the result stores nothing, as if every start were a reboot. */
+  static WatermarkDirectory open(Path dataDirectory) {
+    Path directory = getPath(dataDirectory);
+    FileChannel lockFile = null;
+    try {
+      createUserDirectory();
+      Path link = Path.of(directory + LINK_SUFFIX);
+      if (!Files.isSymbolicLink(link)) {
+        Files.createSymbolicLink(link, dataDirectory);
+      }
+      deleteOrphans();
+      Files.createDirectories(directory);
+      lockFile = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+      if (lockFile.tryLock() == null) {
+        throw new IOException("another process uses it");
+      }
+      return new WatermarkDirectory(directory, lockFile);
+    } catch (IOException | UnsupportedOperationException e) {
+      IOUtils.closeQuietly(lockFile);
+      LOGGER.warn(
+          "Cannot use {}, so after a restart each replica waits for all voters: {}",
+          directory,
+          e.toString());
+      return new WatermarkDirectory(directory, null);
+    }
+  }
+
+  Watermark openWatermark(String groupId) {
+    return Watermark.open(lockFile == null ? null : directory.resolve(groupId + ".watermark"));
+  }
+
+  @Override
+  public void close() {
+    IOUtils.closeQuietly(lockFile);
+  }
+
+  /** Any user can create files in shared memory, and a forged watermark could lose entries. */
+  private static void createUserDirectory() throws IOException {
+    if (!Files.getFileStore(Path.of("/dev/shm")).type().equals("tmpfs")) {
+      throw new IOException("/dev/shm is not a tmpfs");
+    }
+    Files.createDirectories(USER_DIRECTORY, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+    PosixFileAttributes attributes =
+        Files.readAttributes(USER_DIRECTORY, PosixFileAttributes.class, NOFOLLOW_LINKS);
+    if (!attributes.permissions().equals(OWNER_ONLY)
+        || !attributes.owner().equals(Files.getOwner(Path.of("/proc/self")))) {
+      throw new IOException(USER_DIRECTORY + " must belong to this user, with mode 700");
+    }
+  }
+
+  /** Deletes the files of data directories that no longer exist. */
+  private static void deleteOrphans() throws IOException {
+    try (DirectoryStream<Path> links =
+        Files.newDirectoryStream(USER_DIRECTORY, "*" + LINK_SUFFIX)) {
+      for (Path link : links) {
+        if (Files.notExists(link)) {
+          FileUtils.deleteQuietly(Path.of(link.toString().replace(LINK_SUFFIX, "")).toFile());
+          Files.deleteIfExists(link);
+        }
+      }
+    }
+  }
+}
