@@ -102,7 +102,7 @@ The control leader polls every tracker twice a second, and applies these rules i
 
 | Subject | Rule |
 |---|---|
-| Replicas | Three of each group, in as many `zone`s as possible; then equal counts. Two move at a time. A target that has not joined after 90 s, or has had no contact after 20 s, is passed over for 3 minutes |
+| Replicas | Three of each group, in as many `zone`s as possible; then equal counts. Two move at a time. A target that has made no progress for 90 s, or has had no contact after 20 s, is passed over for 3 minutes |
 | A tracker whose disk is full, fails, or hangs for 10 s | Is not ready, and counts as down: it is given nothing, and its replicas are fenced and rebuilt |
 | A tracker whose synced writes take longer than an election timeout | Logs that, and is given no leadership that another can take |
 | A follower whose round trip to its leader exceeds an election timeout | Is given no leadership that another can take. Trackers that share a group ping each other once a second |

@@ -51,7 +51,7 @@ the full-restart case had left a partition in place, so nobody would have been e
 
 ## Cost and limits
 - With one member dead, restarting a second stops the group until the dead one returns or an operator forces recovery. No rule can do
-  better: the restarted replica cannot know what it promised to the dead one. So the dead one is now [fenced](fencing.md) first.
+  better: the restarted replica cannot know what it promised to the dead one. So the dead one is now [fenced](fencing.md) first, and a restart without a reboot [proves its disk current](bugs/K12.md).
 - One disk may be lost at a time, counted until its replica has recovered. With two lost, the group continues from the best remaining log.
 - A group of one has nobody to ask. If it could grow, its founder would create it again from an empty disk, so a group created with one
   member cannot change members. For the same reason, never restore a copy taken while a forced recovery had left a single member.

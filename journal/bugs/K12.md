@@ -1,10 +1,10 @@
-# K12: a restart beside a dead voter stops the group
+# K12: a reboot beside a dead voter stops the group
 
 Status: open
 
-**Found** by a model reading the journal. If B restarts while A is dead and not yet fenced, their groups have no leader until A returns or an operator recovers them.
+**Found** by a model reading the journal. If B's machine reboots while A is dead and not yet fenced, their groups have no leader until A returns or an operator recovers them.
 
-**Why it stays.** Take two runs. In the first, B crashes and restarts with its current disk. In the second, C is cut off, A and B commit an entry, and B restarts from a copy taken before it.
+**Why it stays after a reboot.** Take two runs. In the first, B crashes and restarts with its current disk. In the second, C is cut off, A and B commit an entry, and B restarts from a copy taken before it.
 B and C have the same disks and messages in both. If they elect a leader in the first run, they do in the second, and an acknowledged entry is lost after one old disk. So no rule that sees only the data directory and the running members keeps that guarantee and proceeds.
 
 | Option | Why it fails |
@@ -13,15 +13,20 @@ B and C have the same disks and messages in both. If they elect a leader in the 
 | A marker of a clean stop on the disk | An old copy has it too |
 | Trust C if it was the leader | C cannot know what A and B did after its last contact with B |
 
-**What the argument leaves.** I first wrote that it covers every crash. A model testing membership checked it: it holds after a power loss or a reboot, but these cases could be helped. None was built or modelled.
+Two reviews by models confirmed that for a power loss or a reboot. They also found three cases that it does not cover: SIGTERM while A is dead, SIGTERM before A dies, and a crash of the process alone.
 
-| Case | Option | Cost |
-|---|---|---|
-| SIGTERM while A is dead | B fences A before it exits | Each stop of a whole cluster would pass through two voters, and so risk [K13](K13.md) |
-| SIGTERM, and A dies afterwards | B leaves its final term and log position in C's memory, valid until B's next survey | It changes the rule on which durability rests |
-| A crash of the process alone | B keeps both in memory that outlasts the process, but not a reboot | The same, and a snapshot of a virtual machine would restore that memory too |
+## The fix of those three
+B keeps a `Watermark` in `/dev/shm`: its highest stored term and log id, and the incarnations that it knows. Each is written before another node can learn of it. No copy of a disk includes that file, and a reboot deletes it.
+If the disk reaches the watermark, the restart is no more than a pause, and a majority's answers suffice. They are needed to show that no other process has run as B meanwhile. In any other case B waits for all voters, as before.
 
-**Second review: the argument holds** for a power loss or reboot. The second run has one old disk and no other disk fault, so durability is promised in it. Clients that hold acknowledgements cannot decide either, since they may have left.
-The three cases above are omissions, not impossibilities. The bug costs availability only.
+| Option | Verdict |
+|---|---|
+| B fences A before it exits | Covers one case, and each stop of a whole cluster would pass through two voters and risk [K13](K13.md) |
+| B leaves its position in the memory of A and C | Unsafe. B restarts with A's copy while C is cut off, and commits. It returns with the disk of its clean stop, and C's copy vouches for it. With one holder it is safe, but that holder may be the one that dies |
+| **Local shared memory** | Chosen. One mechanism for all three, and no change of a protocol or of the data directory |
 
-**Test.** `RecoveryTest.intactReplicaRestartsBesideDeadVoter` is the expected failure.
+**Cost.** One `write` to a tmpfs for each stored batch of a group, and a page of memory for each replica. A new container usually has a new `/dev/shm`, and so counts as a reboot.
+A virtual machine that is rolled back with its memory restores the watermark too. Its peers then know of the later incarnation, if there was one; without one, the resumed process had already forgotten its acknowledgements.
+
+**Tests.** `model/fencing.pml` holds with 5 entries and one restart (3.2M states), and with 4 and two (8.2M), and fails with `NO_WATERMARK`. `RestartTest`, `RandomFaultTest.restartBesideDeadVoterLosesNoAcknowledgedEntry` and `AutomaticRecoveryTest.trackerRestartsAsAnotherDies` check the code.
+`RecoveryTest.intactReplicaRebootsBesideDeadVoter` is the expected failure.

@@ -6,12 +6,20 @@ Found by a model testing on real processes. Two voters were rolled back to disks
 
 **Cause.** Only its copy was set aside. Both histories had used the same terms and indexes, so Raft accepted its log.
 
-**Fix.** It [rebuilds all its replicas](../explicit-founding.md#copies-that-are-ahead-of-a-rolled-back-group), and compares its copy before it starts any.
+**First fix.** It [rebuilds all its replicas](../explicit-founding.md#copies-that-are-ahead-of-a-rolled-back-group), and compares its copy before it starts any. It still won if it met the voters while they had no leader, or had only been cut off.
 
-**What no design can fix.** Without a leader, the returning tracker and the others each have acknowledged writes that the other side lacks, and only one log can go on. Preferring the majority would only change which writes are set aside, and waiting for the operator would stop withdrawals.
-So the side that loses is saved in `diverged-ID` and named by `status`, and followers report its title writes.
+**A wrong guess.** I wrote that no design could help, since one side's writes must go. But the sides are not equal. The third's writes were lost with two disks, which no promise covers. The writes since the rollback were acknowledged with no disk lost afterwards.
 
-**Test.** `restore/returning_replica_keeps_lost_log.py`, in both variants.
+**Second fix.** `LostHistoryFilter` ignores the log of a node that the members no longer name, in surveys and in votes, if both of these hold:
 
-**What remains open.** The same holds for a tracker that was only cut off, and in `node recover`, which takes the copy with the highest revision. Two rolled-back voters have the files and messages of two that have restarted, and must accept writes without a fenced third. From then on both histories have acknowledged writes, possibly to one key, and any rule drops one side's.
-A lost `peers off` now returns through the followers ([lost-policy](lost-policy.md)). `ForkedLogTest.valuesSinceARollbackOutlastTheElectionOfAReturningReplica` is the expected failure.
+- No change of members can have committed: all members report the same members, or enough recovered ones do to meet every quorum. With at most one old disk, such a node then has no committed entry that they lack, so a false alarm loses nothing. `model/fencing.pml` checks this.
+- Its log does not provably extend theirs. So if the voters have written nothing since the rollback, they still take its entries.
+
+The leader later finds the fork, and the replica is rebuilt. That check had a gap: it compared only the last 64 entries, and missed a fork behind entries of other terms. It now goes back to where Raft would join the logs.
+
+**Cost.** A vote for a node outside the local members needs one more round trip, or 2 s once if a member is silent.
+
+**Tests.** `ForkedLogTest`, and `restore/returning_replica_keeps_lost_log.py` in both variants.
+
+**What remains open.** `node recover --accept-data-loss` makes every running host a member, and takes the copy with the highest revision. If one of the two rolled-back voters is then lost too, the third can still win.
+The losing side is saved in `diverged-ID` and named by `status`. A fix would have to leave that tracker out of both choices, and was not tried. `ForkedLogTest.valuesSinceARollbackOutlastAForcedRecovery` is the expected failure.

@@ -23,6 +23,6 @@ Raft allows the last two if the leader is deposed, so the leader first confirms 
 | A running checksum in each entry and snapshot | Exact, but changes two formats that dc6fd203 must read during an upgrade |
 | Compare the ends of the logs | Chosen. No format changes, and nothing is added to a commit |
 
-**Limit.** As for the control group, a returning replica with the longer log wins if it meets the voters while they have no leader. They are then rebuilt from it, so all three agree, and the reports since the rollback are lost. Two disks were lost at once, which no promise covers.
+A returning replica that met the voters while they had no leader could still be elected. That is now [prevented](forked-log.md), except in a forced recovery.
 
 **Test.** `ForkedLogTest`. Without the fix, its six cases with a fork fail: five leaders have values of the lost history, and in the sixth the replicas differ for good.
