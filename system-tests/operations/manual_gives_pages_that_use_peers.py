@@ -24,7 +24,7 @@ from harness import chromium
 from harness.builds import BUILD, PLAYER_MODULES, WEB_BUNDLE_PATH
 from harness.http_client import send_json_request
 from harness.identity_provider import IdentityProvider
-from harness.network import add_local_addresses, set_host_records
+from harness.network import set_host_records
 from harness.processes import COMMAND_JAVA_OPTIONS, run_command, start_process
 from harness.script import run_test
 from harness.waiting import SetupError, poll_until, wait_until
@@ -126,10 +126,12 @@ def passes_check(check: Callable[[], object]) -> bool:
 
 def check_pages() -> tuple[bool, str]:
     os.environ["SOWATCH_JAVA_OPTIONS"] = COMMAND_JAVA_OPTIONS
-    add_local_addresses("10.0.0.254/8")
     chromium.add_default_route()
+    # WebRTC uses the default route's address, so the pages' other connections must too.
+    run_command("ip route add local 10.0.0.0/8 dev lo src 192.168.9.2")
     install_release()
-    set_host_records(ADDRESSES_BY_NAME)
+    # Chromium adds a final dot to the name of a STUN server.
+    set_host_records({f"{name} {name}.": value for name, value in ADDRESSES_BY_NAME.items()})
     provider = IdentityProvider()
 
     # deployment.md and launch.md

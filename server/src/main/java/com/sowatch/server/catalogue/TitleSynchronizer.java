@@ -128,9 +128,8 @@ public final class TitleSynchronizer implements AutoCloseable {
   private boolean isOutstanding(int titleId) {
     TitleRecord record = findRecord(titleId);
     FileVersion file = settings.fileVersions.apply(titleId);
-    return record != null && record.state() == TitleRecord.State.DELETED
-        ? file != null
-        : isSelected(record) && !isComplete(record, file);
+    boolean isDeleted = record != null && record.state() == TitleRecord.State.DELETED;
+    return isDeleted ? file != null : (isSelected(record) && !isComplete(record, file));
   }
 
   @Override
