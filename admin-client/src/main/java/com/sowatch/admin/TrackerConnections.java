@@ -33,6 +33,8 @@ final class TrackerConnections implements AutoCloseable {
     }
   }
 
+  private record Probe(Target target, Duration timeout) {}
+
   private static final Duration MAX_UNPROBED_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(5);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
@@ -45,6 +47,7 @@ final class TrackerConnections implements AutoCloseable {
   private final HttpClient client;
   private final MultiAddressClient.Resolver resolver;
   private final Map<URI, Target> preferredTargets = new ConcurrentHashMap<>();
+  private final Map<Probe, FutureTask<Boolean>> latestProbes = new ConcurrentHashMap<>();
   private @Nullable DirectedClient directedClient;
   private boolean isClosed;
 
@@ -102,8 +105,25 @@ final class TrackerConnections implements AutoCloseable {
     }
   }
 
-  /** Any response, and even a refused connection, shows that the host is there. */
-  private boolean isSilent(Target target, Duration timeout) throws InterruptedException {
+  /** The waiting requests share one probe, since each takes a client with its own threads. */
+  private boolean isSilent(Target target, Duration timeout)
+      throws InterruptedException, ExecutionException {
+    return latestProbes
+        .compute(
+            new Probe(target, timeout),
+            (_, latest) -> {
+              if (latest != null && !latest.isDone()) {
+                return latest;
+              }
+              var probe = new FutureTask<>(() -> runProbe(target, timeout));
+              Thread.startVirtualThread(probe);
+              return probe;
+            })
+        .get();
+  }
+
+  /** Returns whether it timed out. Even a refused connection shows that the host is there. */
+  private boolean runProbe(Target target, Duration timeout) throws InterruptedException {
     // Unlike client, it has no connect timeout, which a queue or one lost packet can exceed.
     HttpClient probeClient =
         HttpClient.newBuilder().version(client.version()).sslContext(client.sslContext()).build();

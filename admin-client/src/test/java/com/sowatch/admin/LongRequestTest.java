@@ -13,8 +13,12 @@ import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Execution;
@@ -33,6 +37,43 @@ class LongRequestTest {
       assertThat(fetchResult(paused.getLocalPort(), service.getLocalAddress().getPort()))
           .isEqualTo("done");
     }
+  }
+
+  @Test
+  void waitingRequestsShareAProbe() throws Exception {
+    var probeCount = new AtomicInteger();
+    var probeEnd = new CountDownLatch(1);
+    try (var service = new HttpService(new InetSocketAddress(LOOPBACK, 0), null, Role::valueOf)) {
+      service.addRoute(
+          "GET",
+          "/health",
+          Access.PUBLIC,
+          call -> {
+            probeCount.incrementAndGet();
+            Thread.sleep(Duration.ofSeconds(2));
+            probeEnd.countDown();
+            call.sendJson("running");
+          });
+      service.addRoute(
+          "GET",
+          "/result",
+          Access.PUBLIC,
+          call -> {
+            probeEnd.await();
+            call.sendJson("done");
+          });
+      service.start();
+      var urls = List.of(URI.create("http://127.0.0.1:" + service.getLocalAddress().getPort()));
+      try (var client = new AdminClient(new AdminSettings(urls, null), () -> "");
+          var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        Callable<String> request =
+            () -> AdminClient.readJson(client.sendRequest("/result", _ -> {}), String.class);
+
+        assertThat(executor.invokeAll(Collections.nCopies(20, request)))
+            .allMatch(result -> result.resultNow().equals("done"));
+      }
+    }
+    assertThat(probeCount).hasValueLessThan(10);
   }
 
   @Test

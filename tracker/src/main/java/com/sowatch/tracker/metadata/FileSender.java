@@ -38,6 +38,8 @@ final class FileSender {
   private final MetadataFile file;
   private final List<Host> hosts;
   private final Transport transport;
+  private final TransferBacklog backlog;
+  private final Map<URI, CompletableFuture<?>> transfersByUrl = new HashMap<>();
   private final BlockingQueue<Result> results = new LinkedBlockingQueue<>();
 
   // By URL: a dead member's URL may lead to its replacement, whose disk must count once.
@@ -46,7 +48,8 @@ final class FileSender {
   private final Set<URI> skippedUrls = new HashSet<>();
   private final List<String> failures = new ArrayList<>();
 
-  FileSender(MetadataFile file, List<Host> hosts, Transport transport) {
+  FileSender(MetadataFile file, List<Host> hosts, Transport transport, TransferBacklog backlog) {
+    this.backlog = backlog;
     this.file = file;
     this.hosts = hosts;
     this.transport = transport;
@@ -59,6 +62,14 @@ final class FileSender {
    * @param hedgeDelay after which a transfer is late
    */
   Set<URI> sendFile(Duration hedgeDelay) throws IOException, InterruptedException {
+    try {
+      return awaitCopies(hedgeDelay);
+    } finally {
+      transfersByUrl.forEach(backlog::addTransfer);
+    }
+  }
+
+  private Set<URI> awaitCopies(Duration hedgeDelay) throws IOException, InterruptedException {
     while (true) {
       List<Host> candidates =
           hosts.stream().filter(host -> !skippedUrls.contains(host.url())).toList();
@@ -82,10 +93,12 @@ final class FileSender {
     URI url = host.url();
     if (!zonesByStoredUrl.containsKey(url)
         && zonesByPendingUrl.putIfAbsent(url, host.zone()) == null) {
-      var _ =
-          transport
-              .startTransfer(url)
-              .whenComplete((_, failure) -> results.add(new Result(url, failure)));
+      CompletableFuture<?> transfer =
+          backlog.isFull(url)
+              ? CompletableFuture.failedFuture(new IOException("earlier transfers have not ended"))
+              : transport.startTransfer(url);
+      transfersByUrl.put(url, transfer);
+      var _ = transfer.whenComplete((_, failure) -> results.add(new Result(url, failure)));
     }
   }
 

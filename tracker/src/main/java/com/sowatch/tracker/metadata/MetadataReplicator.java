@@ -66,6 +66,7 @@ public final class MetadataReplicator implements AutoCloseable {
   private final ControlPlane control;
   private final MetadataStore store;
   private final AdminClient peerClient;
+  private final TransferBacklog backlog = new TransferBacklog();
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("metadata").daemon().factory());
 
@@ -281,7 +282,7 @@ public final class MetadataReplicator implements AutoCloseable {
             isStoredLocally && url.equals(control.getAdminUrl())
                 ? CompletableFuture.completedFuture(true)
                 : startTransfer(url, file, content.openStream());
-    return new FileSender(file, hosts, transport)
+    return new FileSender(file, hosts, transport, backlog)
         .sendFile(MIN_HEDGE_DELAY.plusSeconds(content.size() / MIN_BYTES_PER_SECOND));
   }
 

@@ -8,8 +8,10 @@ import com.sowatch.tracker.metadata.FilePlacement.Host;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -73,9 +75,38 @@ class FileSenderTest {
   void oneDiskDoesNotAcknowledgeAFileEvenUnderTwoNodeIds() {
     URI sharedUrl = URI.create("http://a0");
     List<Host> hosts = List.of(new Host(0, sharedUrl, "a"), new Host(1, sharedUrl, "b"));
-    var sender = new FileSender(TREES.getFirst(), hosts, CompletableFuture::completedFuture);
+    var sender =
+        new FileSender(
+            TREES.getFirst(), hosts, CompletableFuture::completedFuture, new TransferBacklog());
 
     assertThatThrownBy(() -> sender.sendFile(NO_HEDGING)).hasMessageContaining("too few");
+  }
+
+  @Test
+  void silentHostGetsABoundedNumberOfTransfersUntilTheyEnd() throws Exception {
+    var backlog = new TransferBacklog();
+    List<CompletableFuture<Boolean>> silentTransfers = new ArrayList<>();
+    FileSender.Transport transport =
+        url -> {
+          if (findZone(url) != 'c') {
+            return CompletableFuture.completedFuture(true);
+          }
+          silentTransfers.add(new CompletableFuture<>());
+          return silentTransfers.getLast();
+        };
+    Callable<Set<URI>> sendFile =
+        () ->
+            new FileSender(TREES.getFirst(), createHosts("abc"), transport, backlog)
+                .sendFile(NO_HEDGING);
+
+    for (int index = 0; index < 1_000; index++) {
+      assertThat(sendFile.call()).hasSize(2);
+    }
+
+    assertThat(silentTransfers).hasSize(TransferBacklog.MAX_TRANSFER_COUNT);
+    silentTransfers.getFirst().complete(true);
+    sendFile.call();
+    assertThat(silentTransfers).hasSize(TransferBacklog.MAX_TRANSFER_COUNT + 1);
   }
 
   private static Set<URI> sendFile(
@@ -84,7 +115,8 @@ class FileSenderTest {
       Function<Character, CompletableFuture<?>> transfers,
       Duration hedgeDelay)
       throws IOException, InterruptedException {
-    return new FileSender(file, createHosts(zones), url -> transfers.apply(findZone(url)))
+    return new FileSender(
+            file, createHosts(zones), url -> transfers.apply(findZone(url)), new TransferBacklog())
         .sendFile(hedgeDelay);
   }
 
