@@ -15,7 +15,7 @@ Only the chosen option was built. The others were rejected on paper.
 | `Retry-After` from the length of the backlog | It would be minutes. A follower must poll every 5 s for withdrawals anyway, and a refusal costs less than such a poll, so it is a fixed 2 s |
 
 A tracker has one slot for each 4 MiB of its response buffers: 32 at 2 GiB, and at most 64. Half as many again are reserved for account services, lists of revocations, and downloads that another tracker began. A slot ends 10 s after its last page, in case the follower has died.
-Answers of up to 100 records or 250 revocations need no slot, so a current follower always learns of a withdrawal. One that waits for a slot learns of it [by datagram](bugs/withdrawal-backlog.md).
+Answers of up to 100 records or 250 revocations need no slot, so a current follower always learns of a withdrawal. One that waits for a slot learns of it [by datagram](bugs/withdrawal-backlog.md), and stays ready.
 
 A refused follower asks the other trackers, and stays with the one that admits it. That spreads a fleet that has gathered on one tracker. Servers already shuffle their URLs at the start.
 After a refusal by all, it waits 2 to 3 s, and then 2 to 5 s. Other failures keep the interval of 1 s, since a restored cluster delays registrations only briefly for the followers' reports.

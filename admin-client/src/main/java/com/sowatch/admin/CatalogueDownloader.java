@@ -21,6 +21,8 @@ public final class CatalogueDownloader {
   private final Map<@Nullable CataloguePosition, List<CatalogueUpdate>> pagesByPosition =
       new HashMap<>();
 
+  private volatile boolean isWaitingForSlot;
+
   public CatalogueDownloader(AdminClient client, String followerId) {
     this.client = client;
     this.followerId = followerId;
@@ -37,11 +39,14 @@ public final class CatalogueDownloader {
             client.fetchCataloguePage(new CataloguePoll(followerId, position, cursor), state));
       } while (pages.getLast().cursor() != null);
     } catch (HttpError e) {
-      if (isCursorUnknown(e)) {
+      isWaitingForSlot = hasAnswer(e, CataloguePoll.NO_FREE_SLOT);
+      // A tracker that lacks a slot has found the cursor.
+      if (!isWaitingForSlot && hasAnswer(e, CataloguePoll.UNKNOWN_POSITION)) {
         pages.clear();
       }
       throw e;
     }
+    isWaitingForSlot = false;
     CatalogueUpdate update = CatalogueUpdate.joinPages(pages);
     if (update.position().equals(position)) {
       pagesByPosition.remove(position);
@@ -52,10 +57,13 @@ public final class CatalogueDownloader {
     return update;
   }
 
-  /** The message has each tracker's answer. One that lacks a slot has found the cursor. */
-  private static boolean isCursorUnknown(HttpError error) {
-    String message = Objects.toString(error.getMessage());
-    return message.contains(CataloguePoll.UNKNOWN_POSITION)
-        && !message.contains(CataloguePoll.NO_FREE_SLOT);
+  /** Returns whether a tracker has refused the latest page for lack of a slot. Thread-safe. */
+  public boolean isWaitingForSlot() {
+    return isWaitingForSlot;
+  }
+
+  /** The error's message has the answer of each tracker. */
+  private static boolean hasAnswer(HttpError error, String answer) {
+    return Objects.toString(error.getMessage()).contains(answer);
   }
 }

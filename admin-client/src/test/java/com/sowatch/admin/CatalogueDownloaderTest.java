@@ -55,14 +55,16 @@ class CatalogueDownloaderTest {
 
   @Test
   void downloadResumesAtTheFailedPage() throws IOException {
-    failuresByPageIndex.put(1, HttpError.createOverloadError("no slot is free"));
+    failuresByPageIndex.put(1, HttpError.createOverloadError(CataloguePoll.NO_FREE_SLOT));
     failuresByPageIndex.put(2, new HttpError(503, "the control group is unavailable"));
 
     assertThatIOException()
         .isThrownBy(() -> fetchUpdate(null))
         .extracting(HttpError::findRetryDelay)
         .isEqualTo(Duration.ofSeconds(2));
+    assertThat(downloader.isWaitingForSlot()).isTrue();
     assertThatIOException().isThrownBy(() -> fetchUpdate(null));
+    assertThat(downloader.isWaitingForSlot()).isFalse();
 
     assertThat(fetchUpdate(null).records()).hasSize(3);
     assertThat(sentPageIndexes).containsExactly(0, 1, 2);
@@ -79,10 +81,10 @@ class CatalogueDownloaderTest {
 
   @Test
   void onlyANewPositionEndsAnotherDownload() throws IOException {
-    failuresByPageIndex.put(1, HttpError.createOverloadError("no slot is free"));
+    failuresByPageIndex.put(1, HttpError.createOverloadError(CataloguePoll.NO_FREE_SLOT));
     assertThatIOException().isThrownBy(() -> fetchUpdate(null));
     fetchUpdate(HEAD);
-    failuresByPageIndex.put(2, HttpError.createOverloadError("no slot is free"));
+    failuresByPageIndex.put(2, HttpError.createOverloadError(CataloguePoll.NO_FREE_SLOT));
     assertThatIOException().isThrownBy(() -> fetchUpdate(null));
     assertThat(sentPageIndexes).containsExactly(0, 1);
 

@@ -324,6 +324,7 @@ public final class ContentServer implements AutoCloseable {
     RouteMonitor monitor = routes;
     if (monitor != null
         && !monitor.hasSilentShard(MonotonicClock.readMs())
+        && !catalogue.isWaitingForSlot()
         && catalogue.getSilence().compareTo(MAX_CATALOGUE_SILENCE) > 0) {
       return "the shards answer, but no withdrawal can be learned from trackers.urls";
     }

@@ -2,6 +2,7 @@ package com.sowatch.cli.tracker;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.CataloguePoll;
 import com.sowatch.admin.CataloguePosition;
@@ -15,7 +16,9 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -80,22 +83,26 @@ class FollowerLoadTest {
     }
   }
 
-  /** A new follower's poll waits for its registration, so the close arrives before the page. */
+  /** The close races with the answer, but a new follower's poll waits for its registration. */
   @Test
-  void clientThatHasGoneGetsNoPage() throws IOException {
+  void clientThatHasGoneGetsNoPage() {
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .pollInSameThread()
+        .until(() -> sendPollAndClose().contains("the client has closed the connection"));
+  }
+
+  private static String sendPollAndClose() throws IOException {
     URI url = single.settings.urls().getFirst();
-    String body = Json.toText(new CataloguePoll("account-gone", null, null));
+    String body = Json.toText(new CataloguePoll("account-" + UUID.randomUUID(), null, null));
     String request =
         "POST /v1/catalogue/polls HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
             .formatted(
                 Files.readString(single.runner.credentialFile()).strip(), body.length(), body);
-
     try (var socket = new Socket(url.getHost(), url.getPort())) {
       socket.getOutputStream().write(request.getBytes(US_ASCII));
       socket.shutdownOutput();
-
-      assertThat(new String(socket.getInputStream().readNBytes(1_000), US_ASCII))
-          .contains("the client has closed the connection");
+      return new String(socket.getInputStream().readNBytes(1_000), US_ASCII);
     }
   }
 

@@ -176,6 +176,11 @@ public final class CatalogueFollower implements AutoCloseable {
     return Duration.ofMillis(clockMs.getAsLong() - answerMs);
   }
 
+  /** Returns whether the trackers answer, but send other followers' downloads first. */
+  public boolean isWaitingForSlot() {
+    return downloader.isWaitingForSlot();
+  }
+
   /** Returns the time by which the records' retentions end. */
   public Instant readTrackerTime() {
     return admin.getClock().instant();
