@@ -37,6 +37,9 @@ final class BrowserConnection extends SimpleChannelInboundHandler<WebSocketFrame
   /** Set once the connection is admitted. */
   long connectionId;
 
+  /** The relay's checks since the first request after the latest reply; -1 without one. */
+  int unansweredCheckCount = -1;
+
   private final Channel channel;
   private final DatagramRelay relay;
 

@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 enum CloseCause {
   FULL(1_013, 10_000),
   ADDRESS_FULL(1_013, 30_000),
-  /** No tracker is known, or the trackers refuse the gateway's credential. */
+  /** No tracker is known or answers, or the trackers refuse the gateway's credential. */
   NOT_READY(1_013, 4_000),
   /** The queue of datagrams to trackers, or that of handshakes, is full. */
   OVERLOADED(1_013, 4_000),

@@ -34,7 +34,9 @@ final class DatagramRelay implements UdpSocket.Receiver, AutoCloseable {
   private final SecureRandom random = new SecureRandom();
   private final Long2ObjectHashMap<BrowserConnection> connectionsById = new Long2ObjectHashMap<>();
   private volatile GatewayTrailer.Writer writer;
+  private final int maxClosesPerCheck;
   private boolean isFlushScheduled;
+  private long checkedReplyCount;
 
   /** Call it from another thread. */
   DatagramRelay(
@@ -42,8 +44,11 @@ final class DatagramRelay implements UdpSocket.Receiver, AutoCloseable {
       Admission admission,
       TrackerTable trackers,
       Credential credential,
-      GatewayMetrics metrics)
+      GatewayMetrics metrics,
+      int handshakeRate)
       throws IOException {
+    maxClosesPerCheck =
+        Math.clamp(handshakeRate * (long) IDLE_CHECK_INTERVAL_MS / 2_000, 1, Integer.MAX_VALUE);
     this.loop = loop;
     this.admission = admission;
     this.trackers = trackers;
@@ -53,7 +58,10 @@ final class DatagramRelay implements UdpSocket.Receiver, AutoCloseable {
     socket.startReceiving(this);
     var _ =
         loop.scheduleWithFixedDelay(
-            this::closeIdleConnections,
+            () -> {
+              closeIdleConnections();
+              closeUnansweredConnections();
+            },
             IDLE_CHECK_INTERVAL_MS,
             IDLE_CHECK_INTERVAL_MS,
             TimeUnit.MILLISECONDS);
@@ -100,6 +108,7 @@ final class DatagramRelay implements UdpSocket.Receiver, AutoCloseable {
       return CloseCause.OVERLOADED;
     }
     metrics.datagrams.incrementCount(Outcome.TO_TRACKER);
+    connection.unansweredCheckCount = Math.max(connection.unansweredCheckCount, 0);
     if (!isFlushScheduled) {
       isFlushScheduled = true;
       loop.execute(this::flushSocket);
@@ -118,26 +127,47 @@ final class DatagramRelay implements UdpSocket.Receiver, AutoCloseable {
       metrics.datagrams.incrementCount(Outcome.UNKNOWN_CONNECTION);
     } else {
       metrics.datagrams.incrementCount(Outcome.TO_BROWSER);
+      connection.unansweredCheckCount = -1;
       connection.sendDatagram(datagram.slice(datagram.position(), sealedLength));
     }
   }
 
   /** Spreads the closes, and so the other gateways' handshakes. May be called from any thread. */
   void drainConnections(long durationMs) {
-    loop.execute(() -> {
-      for (BrowserConnection connection : connectionsById.values()) {
-        long delayMs = ThreadLocalRandom.current().nextLong(durationMs + 1);
-        var _ =
-            loop.schedule(
-                () -> connection.close(CloseCause.STOPPING), delayMs, TimeUnit.MILLISECONDS);
-      }
-    });
+    loop.execute(() ->
+        connectionsById
+            .values()
+            .forEach(connection -> scheduleClose(connection, CloseCause.STOPPING, durationMs)));
   }
 
   /** Call it from another thread. */
   @Override
   public void close() {
     socket.close();
+  }
+
+  private void scheduleClose(BrowserConnection connection, CloseCause cause, long maxDelayMs) {
+    long delayMs = ThreadLocalRandom.current().nextLong(maxDelayMs + 1);
+    var _ = loop.schedule(() -> connection.close(cause), delayMs, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Sends pages to another gateway while no tracker answers this one. Every gateway does so in an
+   * outage of the trackers, so the closes cause at most half the handshakes that one can take.
+   */
+  private void closeUnansweredConnections() {
+    long replyCount = metrics.datagrams.getCount(Outcome.TO_BROWSER);
+    boolean isSilent = replyCount == checkedReplyCount;
+    checkedReplyCount = replyCount;
+    int closeCount = 0;
+    for (BrowserConnection connection : connectionsById.values()) {
+      if (connection.unansweredCheckCount >= 0
+          && ++connection.unansweredCheckCount >= 2
+          && isSilent
+          && closeCount++ < maxClosesPerCheck) {
+        scheduleClose(connection, CloseCause.NOT_READY, IDLE_CHECK_INTERVAL_MS);
+      }
+    }
   }
 
   private void flushSocket() {

@@ -90,7 +90,13 @@ public final class WebGateway implements AutoCloseable {
     admission = new Admission(config, trackers, startStun(threads.getEventLoops().next()));
     for (EventExecutor loop : threads.getEventLoops()) {
       var relay =
-          new DatagramRelay((EventLoop) loop, admission, trackers, credential.readValue(), metrics);
+          new DatagramRelay(
+              (EventLoop) loop,
+              admission,
+              trackers,
+              credential.readValue(),
+              metrics,
+              config.handshakeRate());
       pacersByLoop.put(loop, new HandshakePacer(config.handshakeRate()));
       relaysByLoop.put(loop, resources.push(relay));
     }

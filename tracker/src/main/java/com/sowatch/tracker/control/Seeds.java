@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -167,10 +166,10 @@ final class Seeds {
   }
 
   private synchronized boolean replaceNonce(Reservation reservation) throws IOException {
-    // Without a founder to ask, this node answers that the founding is abandoned.
-    int founderId = Objects.requireNonNullElse(reservation.founderId, settings.self().id());
+    // The nonce of an earlier release is not its founding's id, so it could match no table.
     if (!nonce.equals(reservation.expectedNonce)
-        || !store.reserveFounding(reservation.newNonce, founderId)) {
+        || (reservation.founderId != null
+            && !store.reserveFounding(reservation.newNonce, reservation.founderId))) {
       return false;
     }
     nonce = reservation.newNonce;

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -100,6 +101,21 @@ class SeedsTest {
   @AfterEach
   void stopSeeds() {
     nodes.values().forEach(node -> node.rpc.close());
+  }
+
+  @Test
+  void reservationOfAnEarlierReleaseExcludesNoTable() throws Exception {
+    String nonce = nodes.get(2).seeds.collectStates().get(1).nonce();
+    String request = "{\"expected_nonce\": \"%s\", \"new_nonce\": \"random\"}".formatted(nonce);
+
+    assertThat(
+            nodes
+                .get(1)
+                .sendRequest(2, "seed.reserve", request.getBytes(UTF_8), Duration.ZERO)
+                .get())
+        .asString(UTF_8)
+        .isEqualTo("true");
+    assertThat(nodes.get(2).store.getReservation().allowsFounding("founding")).isTrue();
   }
 
   @Test
