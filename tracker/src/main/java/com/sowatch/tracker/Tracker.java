@@ -221,7 +221,7 @@ public final class Tracker implements AutoCloseable {
   }
 
   private TrafficRecorder startTrafficRecorder() {
-    var viewing = new ViewingMetrics(config.clusterId());
+    var viewing = new ViewingMetrics(config.clusterId(), config.nodeId());
     addPart(
             new RepeatingTask(
                 "report-titles", ViewingMetrics.TITLE_CHOICE_INTERVAL, viewing::chooseTitles))

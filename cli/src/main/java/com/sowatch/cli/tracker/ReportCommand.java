@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 /** Reports on what viewers have received. */
 @Command(name = "report", description = "Report on delivery, from the history in Prometheus.")
 public final class ReportCommand {
-  /** The tracker runs three queries of up to 30 s each. */
+  /** The tracker runs several queries, of which one can take 30 s. */
   private static final Duration TIMEOUT = Duration.ofSeconds(100);
 
   private static final Pattern PERIOD = Pattern.compile("([0-9]{1,8})([smhd])");

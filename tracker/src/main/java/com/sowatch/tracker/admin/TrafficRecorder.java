@@ -48,7 +48,8 @@ public final class TrafficRecorder {
         boolean isCrossIsp =
             recordDelivery(
                 ispNames.getValue(topology), sourceGroup, viewerGroup, isServer, byteCount);
-        counters.addDelivery(topology, viewerGroup, isInCohort, titleId, isCrossIsp, byteCount);
+        counters.addDelivery(
+            topology, viewerGroup, isInCohort, titleId, isServer, isCrossIsp, byteCount);
       }
 
       @Override

@@ -10,6 +10,11 @@ enum Measure {
   ORIGIN_BYTES,
   VIEWING_MS,
   /** The bytes whose source's ISP is known, since they came under a lease. */
+  PEER_LEASE_BYTES,
+  CROSS_ISP_PEER_LEASE_BYTES,
+  SERVER_LEASE_BYTES,
+  CROSS_ISP_SERVER_LEASE_BYTES,
+  /** The same for peers and servers together, in the samples that earlier releases left. */
   ASSIGNED_BYTES,
   CROSS_ISP_BYTES,
   STARTUP_COUNT,

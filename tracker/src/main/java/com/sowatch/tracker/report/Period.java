@@ -21,8 +21,8 @@ record Period(Instant end, int stepCount, long stepMs) {
     return end.minusMillis((stepCount - 1 - step) * stepMs);
   }
 
-  int findStep(double endEpochSecond) {
-    long remainingCount = Math.round((end.toEpochMilli() - 1_000 * endEpochSecond) / stepMs);
+  int findStep(long endMs) {
+    long remainingCount = Math.round((double) (end.toEpochMilli() - endMs) / stepMs);
     return Math.clamp(stepCount - 1 - remainingCount, 0, stepCount - 1);
   }
 }

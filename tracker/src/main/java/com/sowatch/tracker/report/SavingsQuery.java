@@ -2,40 +2,23 @@ package com.sowatch.tracker.report;
 
 import com.sowatch.admin.SavingsReport;
 import com.sowatch.http.HttpError;
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Builds a report from the history of {@link ViewingMetrics}. See journal/reports.md. */
 final class SavingsQuery {
   private static final int TIMELINE_ROW_COUNT = 6;
-
-  /**
-   * PromQL's increase() extrapolates, and omits the first value of each series. Here a new series
-   * starts at 0, unless its tracker has been running unscraped: then its age is unknown.
-   */
-  private static final String INCREASES =
-      """
-      sum by ($by, measure) (last_over_time($counter[$step]) - (
-        last_over_time($counter[1h] offset $step)
-        or (0 * last_over_time($counter[$step]) and on (instance) (
-          last_over_time($start[1h] offset $step)
-          or last_over_time($start[$step]) > time() - $seconds - 300))
-        or min_over_time($counter[$step])))
-      """;
-
-  private static final String SCRAPED_SHARE =
-      "min_over_time((count($members) / max($members) or vector(0))[$step:$resolution]) < 1";
-
-  private static final String RESTARTS =
-      "count(max_over_time($start[$step]) != ($start offset $step or"
-          + " min_over_time($start[$step])))";
+  private static final int MAX_FIRST_SCRAPE_DELAY_SECONDS = 300;
 
   private final PrometheusClient prometheus;
   private final String clusterId;
@@ -52,15 +35,24 @@ final class SavingsQuery {
   /** Label values to which {@code namer} gives one name share a row. */
   SavingsReport buildReport(UnaryOperator<String> namer, boolean hasTimeline)
       throws HttpError, InterruptedException {
-    var total = new Sums();
+    // The cross-ISP share is estimated for each ISP and cohort, or title, before they are added up.
+    Map<List<String>, List<PrometheusClient.Series>> strata =
+        prometheus.queryRange(formatIncreaseQuery(), period).stream()
+            .collect(
+                Collectors.groupingBy(series ->
+                    Stream.of(by, "isp", "cohort")
+                        .map(label -> series.labels().getOrDefault(label, ViewingRows.OTHER))
+                        .toList()));
+    Map<String, List<List<PrometheusClient.Series>>> strataByName = new TreeMap<>();
+    strata.forEach((labels, stratum) ->
+        strataByName
+            .computeIfAbsent(namer.apply(labels.getFirst()), _ -> new ArrayList<>())
+            .add(stratum));
+    ToDoubleFunction<Map<Integer, Double>> allSteps =
+        values -> values.values().stream().mapToDouble(Double::doubleValue).sum();
+    Sums total = sumStrata(strata.values(), allSteps);
     Map<String, Sums> sumsByName = new TreeMap<>();
-    List<PrometheusClient.Series> increases = runQuery(INCREASES);
-    for (PrometheusClient.Series series : increases) {
-      Sums sums = sumsByName.computeIfAbsent(findName(series, namer), _ -> new Sums());
-      double increase = series.values().values().stream().mapToDouble(Double::doubleValue).sum();
-      addIncrease(sums, series, increase);
-      addIncrease(total, series, increase);
-    }
+    strataByName.forEach((name, each) -> sumsByName.put(name, sumStrata(each, allSteps)));
     List<SavingsReport.Row> rows =
         sumsByName.entrySet().stream()
             .sorted(Comparator.comparingDouble(entry -> -entry.getValue().sumBytes()))
@@ -75,85 +67,86 @@ final class SavingsQuery {
         rows,
         findGaps(),
         total.findPossibleDuplicates(),
-        hasTimeline ? buildTimeline(rows, increases, namer) : List.of());
+        hasTimeline ? buildTimeline(rows, strataByName) : List.of());
   }
 
   private List<SavingsReport.Step> buildTimeline(
-      List<SavingsReport.Row> rows,
-      List<PrometheusClient.Series> increases,
-      UnaryOperator<String> namer) {
-    Map<String, List<PrometheusClient.Series>> seriesByName =
-        increases.stream().collect(Collectors.groupingBy(series -> findName(series, namer)));
-    List<SavingsReport.Step> timeline = new ArrayList<>();
-    for (int step = 0; step < period.stepCount(); step++) {
-      List<SavingsReport.Row> stepRows = new ArrayList<>();
-      for (SavingsReport.Row row : rows.subList(0, Math.min(rows.size(), TIMELINE_ROW_COUNT))) {
-        var sums = new Sums();
-        for (PrometheusClient.Series series : seriesByName.getOrDefault(row.name(), List.of())) {
-          addIncrease(sums, series, series.values().getOrDefault(step, 0.0));
-        }
-        stepRows.add(sums.createRow(row.name()));
-      }
-      timeline.add(new SavingsReport.Step(period.getStepEnd(step), stepRows));
-    }
-    return timeline;
+      List<SavingsReport.Row> rows, Map<String, List<List<PrometheusClient.Series>>> strataByName) {
+    return IntStream.range(0, period.stepCount())
+        .mapToObj(step ->
+            new SavingsReport.Step(
+                period.getStepEnd(step),
+                rows.stream()
+                    .limit(TIMELINE_ROW_COUNT)
+                    .map(row ->
+                        sumStrata(
+                                strataByName.getOrDefault(row.name(), List.of()),
+                                values -> values.getOrDefault(step, 0.0))
+                            .createRow(row.name()))
+                    .toList()))
+        .toList();
   }
 
   private List<SavingsReport.Gap> findGaps() throws HttpError, InterruptedException {
-    SortedMap<Integer, String> causesByStep = new TreeMap<>();
-    for (PrometheusClient.Series series : runQuery(RESTARTS)) {
-      series
-          .values()
-          .keySet()
-          .forEach(step ->
-              causesByStep.put(
-                  step, "a tracker restarted, and lost its counts since the last scrape"));
-    }
-    for (PrometheusClient.Series series : runQuery(SCRAPED_SHARE)) {
-      series
-          .values()
-          .forEach((step, share) ->
-              causesByStep.put(
-                  step,
-                  share > 0
-                      ? "Prometheus did not scrape every tracker"
-                      : "Prometheus scraped no tracker of cluster " + clusterId));
-    }
-    List<SavingsReport.Gap> gaps = new ArrayList<>();
-    causesByStep.forEach((step, cause) -> {
-      Instant start =
-          cause.equals(causesByStep.get(step - 1))
-              ? gaps.removeLast().start()
-              : period.getStepEnd(step - 1);
-      gaps.add(new SavingsReport.Gap(start, period.getStepEnd(step), cause));
-    });
-    return gaps;
-  }
-
-  private String findName(PrometheusClient.Series series, UnaryOperator<String> namer) {
-    return namer.apply(series.labels().getOrDefault(by, ViewingRows.OTHER));
+    long nowMs = System.currentTimeMillis();
+    var finder = new GapFinder(clusterId);
+    ScrapeHistory.fetchScrapes(prometheus, clusterId, period.getStepEnd(-1), period.end())
+        .forEach(scrapes -> finder.addTracker(scrapes, nowMs));
+    return finder.findGaps(period.getStepEnd(-1), period.end());
   }
 
   /** Ignores the measures of a later release. */
-  private static void addIncrease(Sums sums, PrometheusClient.Series series, double increase) {
-    Measure.ALL.stream()
-        .filter(measure -> measure.getLabel().equals(series.labels().get("measure")))
-        .forEach(measure -> sums.addValue(measure, increase));
+  private static Sums sumStrata(
+      Collection<List<PrometheusClient.Series>> strata,
+      ToDoubleFunction<Map<Integer, Double>> increase) {
+    var total = new Sums();
+    for (List<PrometheusClient.Series> stratum : strata) {
+      Map<Measure, Double> values = new EnumMap<>(Measure.class);
+      for (PrometheusClient.Series series : stratum) {
+        Measure.ALL.stream()
+            .filter(measure -> measure.getLabel().equals(series.labels().get("measure")))
+            .forEach(measure -> values.put(measure, increase.applyAsDouble(series.values())));
+      }
+      total.addStratum(values);
+    }
+    return total;
   }
 
-  private List<PrometheusClient.Series> runQuery(String template)
-      throws HttpError, InterruptedException {
-    String selector = "{cluster_id=\"" + clusterId + "\"}";
-    String counterName = by.equals("title") ? ViewingMetrics.TITLE_NAME : ViewingMetrics.ISP_NAME;
-    return prometheus.queryRange(
-        template
-            .replace("$by", by)
-            .replace("$counter", counterName + "_total" + selector)
-            .replace("$start", ViewingMetrics.START_NAME + selector)
-            .replace("$members", ViewingMetrics.MEMBERS_NAME + selector)
-            .replace("$step", period.stepMs() + "ms")
-            .replace("$seconds", Long.toString(period.stepMs() / 1_000))
-            .replace("$resolution", Math.max(5_000, period.stepMs() / 100) + "ms"),
-        period);
+  /**
+   * PromQL's increase() extrapolates, and omits the first value of each series. Here a new series
+   * starts at 0, unless its tracker has been running unscraped: then its age is unknown.
+   */
+  private String formatIncreaseQuery() {
+    String counter =
+        (by.equals("title") ? ViewingMetrics.TITLE_NAME : ViewingMetrics.ISP_NAME) + "_total";
+    String step = "[" + period.stepMs() + "ms]";
+    String earlier = "[1h] offset " + period.stepMs() + "ms";
+    return """
+    sum by (isp, cohort, title, measure) (%1$s - (
+      %2$s or (0 * %1$s and on (%3$s) (%4$s or %5$s > time() - %6$d)) or %7$s))
+    """
+        .formatted(
+            mergeSeries("max", counter, step),
+            mergeSeries("max", counter, earlier),
+            ViewingMetrics.TRACKER_LABEL,
+            mergeSeries("max", ViewingMetrics.START_NAME, earlier),
+            mergeSeries("max", ViewingMetrics.START_NAME, step),
+            period.stepMs() / 1_000 + MAX_FIRST_SCRAPE_DELAY_SECONDS,
+            mergeSeries("min", counter, step));
+  }
+
+  /**
+   * Returns the {@code extreme}, max or min, of each of a tracker's own series in {@code range}.
+   * The labels that Prometheus adds are ignored: they can change, and two jobs can scrape one
+   * tracker. Only samples from before the tracker's label existed are identified by {@code
+   * instance}.
+   */
+  private String mergeSeries(String extreme, String metric, String range) {
+    return """
+    %1$s by (%2$s, since, isp, cohort, title, measure) (
+      %1$s_over_time(%3$s{cluster_id="%4$s", %2$s!=""}%5$s) or label_replace(
+      %1$s_over_time(%3$s{cluster_id="%4$s", %2$s=""}%5$s), "%2$s", "$1", "instance", "(.*)"))
+    """
+        .formatted(extreme, ViewingMetrics.TRACKER_LABEL, metric, clusterId, range);
   }
 }

@@ -43,10 +43,11 @@ public final class SavingsReports {
           "reports need a Prometheus that scrapes the trackers: set prometheus_url in tracker.yaml."
               + " For `cluster up`, install prometheus on the PATH and start it again");
     }
-    return new SavingsQuery(
-            new PrometheusClient(prometheusUrl), clusterId, by, Period.divide(end, periodSeconds))
-        .buildReport(
-            by.equals("title") ? this::findTitleName : UnaryOperator.identity(), hasTimeline);
+    try (var prometheus = new PrometheusClient(prometheusUrl)) {
+      return new SavingsQuery(prometheus, clusterId, by, Period.divide(end, periodSeconds))
+          .buildReport(
+              by.equals("title") ? this::findTitleName : UnaryOperator.identity(), hasTimeline);
+    }
   }
 
   /** Returns the rows and then the total. Each has the period and the whole report's caveats. */

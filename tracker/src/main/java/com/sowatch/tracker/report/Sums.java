@@ -1,14 +1,48 @@
 package com.sowatch.tracker.report;
 
 import com.sowatch.admin.SavingsReport;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The increase of each {@link Measure} in one row of a report. */
 final class Sums {
   private final double[] values = new double[Measure.COUNT];
 
-  void addValue(Measure measure, double value) {
-    values[measure.getIndex()] += value;
+  // The bytes whose share from other ISPs is known, and those among them from other ISPs.
+  private double locatedBytes;
+  private double crossIspBytes;
+
+  /**
+   * Adds the increases of viewers with similar sources. Only leases tell a source's ISP, and some
+   * of their bytes are never reported, so they serve as a sample of the peers' or servers' bytes.
+   * An origin counts as outside every ISP.
+   */
+  void addStratum(Map<Measure, Double> increases) {
+    increases.forEach((measure, increase) -> values[measure.getIndex()] += increase);
+    ToDoubleFunction<Measure> value = measure -> increases.getOrDefault(measure, 0.0);
+    double peerSample = value.applyAsDouble(Measure.PEER_LEASE_BYTES);
+    double serverSample = value.applyAsDouble(Measure.SERVER_LEASE_BYTES);
+    addLocatedBytes(value.applyAsDouble(Measure.ORIGIN_BYTES), 1, 1);
+    addLocatedBytes(
+        value.applyAsDouble(Measure.PEER_BYTES),
+        peerSample,
+        value.applyAsDouble(Measure.CROSS_ISP_PEER_LEASE_BYTES));
+    addLocatedBytes(
+        value.applyAsDouble(Measure.SERVER_BYTES),
+        serverSample,
+        value.applyAsDouble(Measure.CROSS_ISP_SERVER_LEASE_BYTES));
+    if (peerSample + serverSample == 0) {
+      locatedBytes += value.applyAsDouble(Measure.ASSIGNED_BYTES);
+      crossIspBytes += value.applyAsDouble(Measure.CROSS_ISP_BYTES);
+    }
+  }
+
+  private void addLocatedBytes(double byteCount, double sampleBytes, double crossIspSampleBytes) {
+    if (sampleBytes > 0) {
+      locatedBytes += byteCount;
+      crossIspBytes += byteCount * (crossIspSampleBytes / sampleBytes);
+    }
   }
 
   double sumBytes() {
@@ -24,7 +58,7 @@ final class Sums {
         (long) getValue(Measure.SERVER_BYTES),
         (long) getValue(Measure.ORIGIN_BYTES),
         divideValue(Measure.PEER_BYTES, sumBytes()),
-        computeCrossIspShare(),
+        locatedBytes > 0 ? crossIspBytes / locatedBytes : null,
         getValue(Measure.VIEWING_MS) / 1e3,
         (long) getValue(Measure.STARTUP_COUNT),
         divideValue(Measure.STARTUP_MS, 1e3 * getValue(Measure.STARTUP_COUNT)),
@@ -39,15 +73,6 @@ final class Sums {
         ? null
         : new SavingsReport.PossibleDuplicates(
             reportCount, (long) getValue(Measure.POSSIBLE_DUPLICATE_BYTES));
-  }
-
-  /** An origin counts as outside every ISP. The ISP of a server without a lease is unknown. */
-  private @Nullable Double computeCrossIspShare() {
-    double originBytes = getValue(Measure.ORIGIN_BYTES);
-    double locatedBytes = getValue(Measure.ASSIGNED_BYTES) + originBytes;
-    return locatedBytes > 0
-        ? (getValue(Measure.CROSS_ISP_BYTES) + originBytes) / locatedBytes
-        : null;
   }
 
   private double getValue(Measure measure) {

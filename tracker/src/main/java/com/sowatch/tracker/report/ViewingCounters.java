@@ -41,11 +41,12 @@ public final class ViewingCounters {
       int viewerGroup,
       boolean isInCohort,
       int titleId,
+      boolean isServer,
       boolean isCrossIsp,
       long byteCount) {
-    addToRow(findIspRow(topology, viewerGroup, isInCohort), isCrossIsp, byteCount);
+    addToRow(findIspRow(topology, viewerGroup, isInCohort), isServer, isCrossIsp, byteCount);
     if (titleId >= 0) {
-      addToRow(rows.findTitleRow(titleId), isCrossIsp, byteCount);
+      addToRow(rows.findTitleRow(titleId), isServer, isCrossIsp, byteCount);
     }
   }
 
@@ -68,9 +69,12 @@ public final class ViewingCounters {
     }
   }
 
-  private void addToRow(int row, boolean isCrossIsp, long assignedBytes) {
-    addCount(row, Measure.ASSIGNED_BYTES, assignedBytes);
-    addCount(row, Measure.CROSS_ISP_BYTES, isCrossIsp ? assignedBytes : 0);
+  private void addToRow(int row, boolean isServer, boolean isCrossIsp, long leaseBytes) {
+    addCount(row, isServer ? Measure.SERVER_LEASE_BYTES : Measure.PEER_LEASE_BYTES, leaseBytes);
+    addCount(
+        row,
+        isServer ? Measure.CROSS_ISP_SERVER_LEASE_BYTES : Measure.CROSS_ISP_PEER_LEASE_BYTES,
+        isCrossIsp ? leaseBytes : 0);
   }
 
   private void addPossibleDuplicate(int row, int kibibytes) {

@@ -22,14 +22,15 @@ public final class ViewingMetrics {
   static final String TITLE_NAME = "sowatch_tracker_title_viewing";
   static final String START_NAME = "sowatch_tracker_start_timestamp_seconds";
   static final String MEMBERS_NAME = "sowatch_tracker_members";
+  static final String TRACKER_LABEL = "tracker_id";
 
-  private final Labels clusterLabels;
+  private final Labels trackerLabels;
   private final long startMs = System.currentTimeMillis();
   private final ViewingRows rows = new ViewingRows();
   private final Map<Integer, ViewingCounters> countersByShardId = new ConcurrentHashMap<>();
 
-  public ViewingMetrics(String clusterId) {
-    clusterLabels = Labels.of("cluster_id", clusterId);
+  public ViewingMetrics(String clusterId, int nodeId) {
+    trackerLabels = Labels.of("cluster_id", clusterId, TRACKER_LABEL, Integer.toString(nodeId));
   }
 
   public ViewingCounters getCounters(int shardId) {
@@ -72,7 +73,7 @@ public final class ViewingMetrics {
   private void addRow(
       CounterSnapshot.Builder counter, Labels labels, int row, long sinceMs, long[] baseCounts) {
     long[] counts = sumRow(row);
-    Labels rowLabels = labels.merge(clusterLabels).add("since", Long.toString(sinceMs));
+    Labels rowLabels = labels.merge(trackerLabels).add("since", Long.toString(sinceMs));
     for (Measure measure : Measure.ALL) {
       long count = counts[measure.getIndex()] - baseCounts[measure.getIndex()];
       if (count > 0) {
@@ -97,7 +98,7 @@ public final class ViewingMetrics {
     return GaugeSnapshot.builder()
         .name(name)
         .help(help)
-        .dataPoint(GaugeDataPointSnapshot.builder().labels(clusterLabels).value(value).build())
+        .dataPoint(GaugeDataPointSnapshot.builder().labels(trackerLabels).value(value).build())
         .build();
   }
 }

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TrafficRecorderTest {
-  private final TrafficRecorder recorder = new TrafficRecorder(new ViewingMetrics("test"));
+  private final TrafficRecorder recorder = new TrafficRecorder(new ViewingMetrics("test", 1));
   private final ShardObserver observer = recorder.createObserver(0);
 
   @Test

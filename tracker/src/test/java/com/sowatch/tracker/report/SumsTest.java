@@ -2,6 +2,7 @@ package com.sowatch.tracker.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SumsTest {
@@ -10,11 +11,10 @@ class SumsTest {
     var sums = new Sums();
     assertThat(sums.createRow("control").crossIspShare()).isNull();
 
-    sums.addValue(Measure.ORIGIN_BYTES, 200);
+    sums.addStratum(Map.of(Measure.ORIGIN_BYTES, 200.0));
     assertThat(sums.createRow("control").crossIspShare()).isEqualTo(1);
 
-    sums.addValue(Measure.ASSIGNED_BYTES, 800);
-    sums.addValue(Measure.CROSS_ISP_BYTES, 50);
+    sums.addStratum(Map.of(Measure.ASSIGNED_BYTES, 800.0, Measure.CROSS_ISP_BYTES, 50.0));
     assertThat(sums.createRow("rollout").crossIspShare()).isEqualTo(0.25);
   }
 }

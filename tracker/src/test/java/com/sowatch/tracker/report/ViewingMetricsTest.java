@@ -14,7 +14,7 @@ class ViewingMetricsTest {
   private static final Topology MAP =
       MapTopology.createBuilder().addPid("a:metro:1", "10.0.0.0/16").setCosts((_, _) -> 1).build(1);
 
-  private final ViewingMetrics metrics = new ViewingMetrics("test");
+  private final ViewingMetrics metrics = new ViewingMetrics("test", 1);
 
   @Test
   void busyTitleTakesTheRowOfAnIdleOneAndStartsAtZero() {
