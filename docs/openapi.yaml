@@ -1906,6 +1906,8 @@ components:
         stall_count: {type: integer}
         stall_ms: {type: integer}
         is_moved: {type: boolean}
+        number: {type: integer, minimum: 0, maximum: 65535}
+        age_seconds: {type: integer, minimum: 0, maximum: 65535}
     HeldLease:
       type: object
       required: [lease_id, delivered_kibibytes]

@@ -26,7 +26,7 @@ A signal names only a port at the sender's own address. A peer that knows the IC
 | No `Charset` in the signal's codec | 111,980 |
 | Shaka Player, sharing modes, savings reports and diagnostics | 117,210 |
 
-The build fails above 124,000 ([why](browser-routing.md#the-bundles-size)). The agent's copier, emulator and probes are in the bundle although no browser runs them.
+The build fails above 124,000 ([why](browser-routing.md#the-bundles-size)). The agent's emulator and probes are in the bundle although no browser runs them.
 
 ## What real players showed
 | Seen | Cause | Change |

@@ -201,6 +201,8 @@
       <field id="129" name="stallCount" type="uint8"/>
       <field id="130" name="stallMs" type="int32"/>
       <field id="131" name="isMoved" type="BooleanCode" sinceVersion="1"/>
+      <field id="132" name="number" type="uint16" sinceVersion="1"/>
+      <field id="133" name="ageSeconds" type="uint16" sinceVersion="1"/>
     </group>
   </sbe:message>
 

@@ -9,9 +9,10 @@ import java.util.List;
  * deposed leader cannot commit, so it cannot answer.
  *
  * @param records input for {@link com.sowatch.core.table.ShardTable#apply}
+ * @param reports they count only with the commit, since their viewers repeat them otherwise
  */
 @SuppressWarnings("ArrayRecordComponent") // The bytes are handed to the log without a copy.
-public record Batch(byte[] records, List<AddressedNotice> notices) {
+public record Batch(byte[] records, List<AddressedNotice> notices, List<ReceivedReport> reports) {
   /** A notice, and the sender of its recipient's latest exchange. */
   public record AddressedNotice(Sender recipient, Notice notice) {}
 }

@@ -3,7 +3,6 @@ package com.sowatch.core;
 import com.sowatch.alto.Topology;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Usage;
-import com.sowatch.protocol.ViewingReport;
 
 /** Receives what viewers report, for metrics and traces. Called on the shard's thread. */
 public interface ShardObserver {
@@ -28,16 +27,6 @@ public interface ShardObserver {
   /** A viewer reported its pieces, its failures and its bytes from direct admission. */
   default void onUsage(Usage usage) {}
 
-  /**
-   * This leader has a report for the first time. {@code viewerGroup} is one of {@code topology}.
-   *
-   * @param isPossibleDuplicate whether another leader or shard may have had it. This is false in at
-   *     most one of the cluster's calls for a report
-   */
-  default void onViewing(
-      Topology topology,
-      int viewerGroup,
-      boolean isInCohort,
-      ViewingReport report,
-      boolean isPossibleDuplicate) {}
+  /** A leader has acknowledged a report for the first time, or a withdrawal has refused it. */
+  default void onViewing(ReceivedReport received) {}
 }

@@ -9,6 +9,8 @@ package com.sowatch.protocol;
  * @param viewingMs how long the title was open
  * @param startupMs the sum for {@code startupCount} starts
  * @param isMoved whether it was sent to another shard before, which may have counted it
+ * @param number tells it from the other recent reports of its viewer's process; 0 if unknown
+ * @param ageSeconds at least the time since it was first sent, up to {@link #MAX_UINT16}
  */
 public record ViewingReport(
     long firstSequence,
@@ -21,7 +23,9 @@ public record ViewingReport(
     int startupMs,
     int stallCount,
     int stallMs,
-    @OptionalField(omitsDefault = true) boolean isMoved) {
+    @OptionalField(omitsDefault = true) boolean isMoved,
+    @OptionalField(omitsDefault = true) int number,
+    @OptionalField(omitsDefault = true) int ageSeconds) {
   /** One that is being repeated, and a new one. */
   public static final int MAX_COUNT_PER_EXCHANGE = 2;
 
@@ -29,6 +33,8 @@ public record ViewingReport(
   public static final int MAX_KIBIBYTES = 1 << 22;
   public static final int MAX_DURATION_MS = 3_600_000;
   public static final int MAX_EVENT_COUNT = 255;
+
+  public static final int MAX_UINT16 = 65_535;
 
   public ViewingReport {
     Arguments.checkRange("firstSequence", firstSequence, 0, Long.MAX_VALUE);
@@ -41,18 +47,12 @@ public record ViewingReport(
     Arguments.checkRange("startupMs", startupMs, 0, MAX_DURATION_MS);
     Arguments.checkRange("stallCount", stallCount, 0, MAX_EVENT_COUNT);
     Arguments.checkRange("stallMs", stallMs, 0, MAX_DURATION_MS);
+    Arguments.checkRange("number", number, 0, MAX_UINT16);
+    Arguments.checkRange("ageSeconds", ageSeconds, 0, MAX_UINT16);
   }
 
-  public ViewingReport withFirstSequence(long sequence) {
-    return withDelivery(sequence, isMoved);
-  }
-
-  /** Returns this report for its first exchange to another shard. */
-  public ViewingReport markMoved() {
-    return withDelivery(0, true);
-  }
-
-  private ViewingReport withDelivery(long sequence, boolean newIsMoved) {
+  /** Returns this report for a further exchange. */
+  public ViewingReport withDelivery(long sequence, boolean newIsMoved, int newAgeSeconds) {
     return new ViewingReport(
         sequence,
         titleId,
@@ -64,6 +64,8 @@ public record ViewingReport(
         startupMs,
         stallCount,
         stallMs,
-        newIsMoved);
+        newIsMoved,
+        number,
+        newAgeSeconds);
   }
 }

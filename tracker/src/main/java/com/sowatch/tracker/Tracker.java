@@ -186,7 +186,7 @@ public final class Tracker implements AutoCloseable {
     JoinRateRoutes.addRoutes(http, plane, dataPlane);
     PolicyCopyRoutes.addRoutes(http, config.clusterId(), plane.getStore(), keys::getKeyRing);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
-    addReportRoutes(plane, http);
+    startReports(plane, traffic, http);
     FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane, maps::getTopology));
     var warnings = new NodeWarnings(plane, config.shardCount(), readCertificateExpiries());
     new ClusterRoutes(config.clusterId(), plane, fleet, followers, warnings, origins)
@@ -229,7 +229,8 @@ public final class Tracker implements AutoCloseable {
     return new TrafficRecorder(viewing);
   }
 
-  private void addReportRoutes(ControlPlane plane, HttpService http) {
+  private void startReports(ControlPlane plane, TrafficRecorder traffic, HttpService http) {
+    addPart(ReportRoutes.createDeduplicationTask(plane, traffic.getDeduplicator())).start();
     var catalogue = new Catalogue(plane.getStore());
     ReportRoutes.addRoutes(
         http, new SavingsReports(config.prometheusUrl(), config.clusterId(), catalogue::findName));

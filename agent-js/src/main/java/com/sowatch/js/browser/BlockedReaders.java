@@ -23,7 +23,8 @@ final class BlockedReaders {
   /** With less in its buffer, a playing player gets further slots, from servers if necessary. */
   private static final int STARVED_BUFFER_MS = 1_000;
 
-  private record Read(long position, long endPosition, boolean isStarved, long dueMs) {}
+  private record Read(
+      long position, long endPosition, boolean isStarved, boolean isBuffering, long dueMs) {}
 
   private final ViewerAgent agent;
   private final Title title;
@@ -42,7 +43,7 @@ final class BlockedReaders {
   void awaitBytes(int readerId, long position, long endPosition, int bufferMs, long nowMs) {
     int slackMs = Math.min(bufferMs - MIN_BUFFER_MS, MAX_SLACK_MS);
     boolean isStarved = bufferMs >= 0 && bufferMs < STARVED_BUFFER_MS;
-    var read = new Read(position, endPosition, isStarved, nowMs + slackMs);
+    var read = new Read(position, endPosition, isStarved, slackMs <= 0, nowMs + slackMs);
     Read previous = readsByReaderId.get(readerId);
     if (previous != null && getPiece(previous) != getPiece(read)) {
       releaseReader(readerId, false, nowMs);
@@ -51,7 +52,7 @@ final class BlockedReaders {
     if (slackMs > 0 && !agent.isAwaited(getPiece(read))) {
       agent.recordEarlyRead(position, slackMs, nowMs);
     } else {
-      agent.awaitSegmentBytes(position, endPosition, isStarved, nowMs);
+      agent.awaitSegmentBytes(position, endPosition, isStarved, read.isBuffering, nowMs);
     }
   }
 
@@ -84,7 +85,8 @@ final class BlockedReaders {
     for (Read read : readsByReaderId.values()) {
       boolean isPrefetched = nowMs < read.dueMs && agent.hasJob(getPiece(read));
       if (!isPrefetched && !agent.isAwaited(getPiece(read)) && !isAvailable(read)) {
-        agent.awaitSegmentBytes(read.position, read.endPosition, read.isStarved, nowMs);
+        agent.awaitSegmentBytes(
+            read.position, read.endPosition, read.isStarved, read.isBuffering, nowMs);
         hasRenewed = true;
       }
     }

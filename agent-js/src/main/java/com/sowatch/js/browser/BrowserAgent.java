@@ -63,7 +63,7 @@ public final class BrowserAgent {
     memory = new HostMemory(host.getMemory(), inventory);
     gate = new UploadGate(incarnation, 0);
     agent =
-        new ViewerAgent(
+        ViewerAgent.createWithoutCopier(
             new ViewerSettings(port, 0, ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND, true),
             new ViewerAgent.Start(
                 incarnation, setup.isRestart(), Long.parseLong(setup.getMapVersion())),

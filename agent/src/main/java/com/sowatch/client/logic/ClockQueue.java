@@ -167,6 +167,7 @@ final class ClockQueue extends JobQueue {
   private PieceJob addJob(int piece, long nowMs) {
     PieceJob job = new PieceJob(title, piece, getPlaybackTimeMs(piece), nowMs);
     job.setAwaitedMs(job.getPlaybackTimeMs());
+    job.blockedMs = job.getAwaitedMs();
     if (piece == anchorPiece && job.getPlaybackTimeMs() == nowMs) {
       job.markAsStartPiece();
     }
@@ -187,6 +188,7 @@ final class ClockQueue extends JobQueue {
       for (PieceJob job : jobs) {
         if (job.getPiece() > awaited.getPiece() && job.isAwaited()) {
           job.setAwaitedMs(getPlaybackTimeMs(job.getPiece()));
+          job.blockedMs = job.getAwaitedMs();
         }
       }
     }

@@ -181,4 +181,9 @@ abstract class JobQueue {
         1,
         Limits.MAX_LIST_SIZE);
   }
+
+  /** Returns whether the readers of {@code job} can go on, although it has not ended. */
+  boolean hasAwaitedBlock(PieceJob job) {
+    return false;
+  }
 }

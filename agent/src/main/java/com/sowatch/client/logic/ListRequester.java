@@ -362,9 +362,13 @@ final class ListRequester implements TrackerClient.Delegate {
     Acknowledgement acknowledgement = reply.acknowledgement();
     boolean isConnecting = reply.list() != null;
     leaseTable.paths.setTrackerRoundTrip(nowMs - firstSentMs);
+    boolean isWithdrawn =
+        reply.refusal() != null && reply.refusal().reason() == RefusalReason.TITLE_WITHDRAWN;
+    if (acknowledgement != null || isWithdrawn) {
+      fetcher.viewing.removeAcknowledged(link, exchange.usage().viewingReports());
+    }
     if (acknowledgement != null) {
       leaseTable.applyAcknowledgement(link.getShardId(), exchange, acknowledgement, firstSentMs);
-      fetcher.viewing.removeAcknowledged(link, exchange.usage().viewingReports());
       if (connectivity.onAcknowledged(link.getShardId(), acknowledgement, reply.paceMs(), nowMs)) {
         leaseTable.reopenIdlePaths(nowMs);
         isConnecting = true;

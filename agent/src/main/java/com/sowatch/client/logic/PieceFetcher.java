@@ -185,8 +185,23 @@ public final class PieceFetcher extends Fetcher {
   }
 
   private void countWait(PieceJob job, boolean isServed, long nowMs) {
-    if (job.isAwaited()) {
-      viewing.countWait(job.getAwaitedMs(), isServed, nowMs);
+    if (job.blockedMs != PieceJob.NEVER) {
+      viewing.countWait(job.blockedMs, isServed, nowMs);
+      job.blockedMs = PieceJob.NEVER;
+    } else if (isServed && job.getAbandonedMs() != Long.MIN_VALUE) {
+      // The bytes came between two attempts of a read, so the next one will not block.
+      viewing.countWait(nowMs, true, nowMs);
+    }
+  }
+
+  /** Ends the waits of the readers whose blocks have been verified. */
+  void countServedReads(long nowMs) {
+    if (queue != null) {
+      for (PieceJob job : queue.jobs) {
+        if (job.blockedMs != PieceJob.NEVER && queue.hasAwaitedBlock(job)) {
+          countWait(job, true, nowMs);
+        }
+      }
     }
   }
 
@@ -261,6 +276,7 @@ public final class PieceFetcher extends Fetcher {
     if (current == null) {
       return Long.MAX_VALUE;
     }
+    countServedReads(nowMs);
     Title title = current.title;
     int previousSlotCount = current.getSlotCount();
     int sourceCount = link.canOverlapPrefetches(title.pieceBytes()) ? selector.getSourceCount() : 1;

@@ -21,7 +21,7 @@ final class PieceJob {
     REPLACING
   }
 
-  private static final long NEVER = Long.MAX_VALUE;
+  static final long NEVER = Long.MAX_VALUE;
 
   /** Ending a transfer closes its connection, and a new one takes about this long. */
   private static final int RECONNECT_MS = 100;
@@ -45,6 +45,12 @@ final class PieceJob {
 
   /** From when playback waits for the piece. */
   private long awaitedMs = NEVER;
+
+  // Unlike awaitedMs, these restart whenever the readers get a block. Both belong to its fetcher.
+  long blockedMs = NEVER;
+
+  /** The readers resume with the block at this offset, or with the job's end if it is -1. */
+  int blockedOffset = -1;
 
   private long abandonedMs = Long.MIN_VALUE;
   private long firstAttemptMs = NEVER;
@@ -140,6 +146,7 @@ final class PieceJob {
   /** Playback no longer waits, so the time of failed attempts no longer counts. */
   void abandonWait() {
     awaitedMs = NEVER;
+    blockedMs = NEVER;
     firstAttemptMs = attempt == null ? NEVER : attempt.getStartMs();
   }
 

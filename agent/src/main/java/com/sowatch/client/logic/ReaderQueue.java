@@ -155,6 +155,14 @@ final class ReaderQueue extends JobQueue {
     }
     job.setPlaybackTimeMs(Math.min(job.getPlaybackTimeMs(), nowMs));
     job.setAwaitedMs(Math.min(job.getAwaitedMs(), nowMs));
+    job.blockedMs = Math.min(job.blockedMs, nowMs);
+    job.blockedOffset = offset;
+  }
+
+  @Override
+  boolean hasAwaitedBlock(PieceJob job) {
+    int offset = job.blockedOffset;
+    return offset >= 0 && memory.findMissingBlock(job.getPiece(), offset) > offset;
   }
 
   /** The last reader that was blocked on {@code job} has given up. */

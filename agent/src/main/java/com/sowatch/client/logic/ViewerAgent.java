@@ -43,6 +43,18 @@ public final class ViewerAgent {
     }
   }
 
+  private interface CopierFactory {
+    Copier createCopier(
+        long bytesPerHour,
+        PieceInventory inventory,
+        PieceFetcher fetcher,
+        SwarmMembership membership,
+        PathTable paths,
+        ViewerEnvironment environment,
+        RandomGenerator random,
+        long nowMs);
+  }
+
   private static final int MAX_BURST_TRANSFER_MS = 500;
 
   private final PathTable paths;
@@ -70,6 +82,30 @@ public final class ViewerAgent {
       ViewerEnvironment environment,
       RandomGenerator random,
       long nowMs) {
+    this(settings, start, directory, inventory, environment, random, Copier::new, nowMs);
+  }
+
+  /** Creates a viewer that ignores {@code copyBytesPerHour}, so that a bundle lacks that code. */
+  public static ViewerAgent createWithoutCopier(
+      ViewerSettings settings,
+      Start start,
+      TrackerDirectory directory,
+      PieceInventory inventory,
+      ViewerEnvironment environment,
+      RandomGenerator random,
+      long nowMs) {
+    return new ViewerAgent(settings, start, directory, inventory, environment, random, null, nowMs);
+  }
+
+  private ViewerAgent(
+      ViewerSettings settings,
+      Start start,
+      TrackerDirectory directory,
+      PieceInventory inventory,
+      ViewerEnvironment environment,
+      RandomGenerator random,
+      @Nullable CopierFactory copierFactory,
+      long nowMs) {
     paths = new PathTable(environment);
     connectivity = new ConnectivityReporter(environment, paths, start.incarnation());
     punches = new PunchScheduler(environment, start.incarnation());
@@ -92,9 +128,9 @@ public final class ViewerAgent {
     setSlotRate(settings.slotBitsPerSecond());
     SwarmMembership membership = requester.getMembership();
     copier =
-        settings.copyBytesPerHour() == 0
+        copierFactory == null || settings.copyBytesPerHour() == 0
             ? null
-            : new Copier(
+            : copierFactory.createCopier(
                 settings.copyBytesPerHour(),
                 inventory,
                 fetcher,
@@ -193,6 +229,7 @@ public final class ViewerAgent {
    * before that byte is verified.
    */
   public void awaitBytes(long position, long endPosition, long nowMs) {
+    fetcher.countServedReads(nowMs);
     fetcher.getReaderQueue().awaitBytes(position, endPosition, nowMs);
   }
 
@@ -200,10 +237,16 @@ public final class ViewerAgent {
    * As {@link #awaitBytes}, for a web player's request for a segment. See {@link DirectStarts}.
    *
    * @param isStarved false if the player is only filling its buffer, which needs no further slots
+   * @param isBuffering whether playback waits for the rest of the segment, not only for this byte
    */
-  public void awaitSegmentBytes(long position, long endPosition, boolean isStarved, long nowMs) {
+  public void awaitSegmentBytes(
+      long position, long endPosition, boolean isStarved, boolean isBuffering, long nowMs) {
     awaitBytes(position, endPosition, nowMs);
     ReadStream stream = fetcher.getReaderQueue().recordRead(position, nowMs);
+    PieceJob job = fetcher.getReaderQueue().findJob(stream.piece);
+    if (isBuffering && job != null) {
+      job.blockedOffset = -1;
+    }
     stream.readsWholeSegments = true;
     stream.slackMs = 0;
     if (!isStarved) {

@@ -15,6 +15,10 @@ final class ViewingCounter {
 
   private static final int NO_SHARD = -1;
 
+  // A player repeats a read within this delay, which is longer after a longer wait.
+  private static final int MIN_REPEAT_DELAY_MS = 1_000;
+  private static final int MAX_REPEAT_DELAY_MS = 10_000;
+
   /** Oldest first. */
   private List<ViewingReport> pendingReports = List.of();
 
@@ -24,12 +28,22 @@ final class ViewingCounter {
   /** The pending reports that the latest exchange had. */
   private int sentCount;
 
+  // Those that any exchange has had, and when the first one did.
+  private int repeatCount;
+  private long firstSentMs;
+
+  private int latestNumber;
+
   private int titleId = -1;
   private boolean isOpen;
   private boolean isStarting;
   private long openedMs;
   private long reportedMs;
   private long stallEndMs = Long.MIN_VALUE;
+
+  // A wait that begins by repeatDueMs continues the unserved one that began at waitStartMs.
+  private long waitStartMs;
+  private long repeatDueMs = Long.MIN_VALUE;
 
   // What no report has yet.
   private long peerBytes;
@@ -56,6 +70,7 @@ final class ViewingCounter {
     titleId = newTitleId;
     isOpen = true;
     isStarting = true;
+    repeatDueMs = Long.MIN_VALUE;
     openedMs = nowMs;
     reportedMs = nowMs;
   }
@@ -77,10 +92,19 @@ final class ViewingCounter {
   }
 
   /**
-   * Playback has waited for a piece from {@code awaitedMs} until now. The first wait is the
-   * startup, and a later one stalls from its deadline on.
+   * Playback has waited for bytes from {@code blockedMs} until now. The first wait is the startup,
+   * and a later one stalls from its deadline on.
    */
-  void countWait(long awaitedMs, boolean isServed, long nowMs) {
+  void countWait(long blockedMs, boolean isServed, long nowMs) {
+    if (!isServed && blockedMs > nowMs) {
+      return;
+    }
+    long awaitedMs = blockedMs <= repeatDueMs ? Math.min(blockedMs, waitStartMs) : blockedMs;
+    waitStartMs = awaitedMs;
+    repeatDueMs =
+        isServed
+            ? Long.MIN_VALUE
+            : nowMs + Numbers.clamp(nowMs - awaitedMs, MIN_REPEAT_DELAY_MS, MAX_REPEAT_DELAY_MS);
     if (isStarting) {
       if (isServed) {
         isStarting = false;
@@ -105,16 +129,22 @@ final class ViewingCounter {
     if (pendingReports.size() < ViewingReport.MAX_COUNT_PER_EXCHANGE && hasCounts()) {
       addPendingReport(takeReport());
     }
-    for (int i = 0; i < sentCount; i++) {
+    boolean isMoved = link.getShardId() != shardId || !link.hasStamp();
+    for (int i = 0; i < repeatCount; i++) {
       ViewingReport report = pendingReports.get(i);
-      if (link.getShardId() != shardId || !link.hasStamp()) {
-        pendingReports.set(i, report.markMoved());
-      } else if (report.firstSequence() == 0) {
-        pendingReports.set(i, report.withFirstSequence(link.getLatestSequence()));
-      }
+      long sequence =
+          report.firstSequence() == 0 ? link.getLatestSequence() : report.firstSequence();
+      pendingReports.set(
+          i,
+          report.withDelivery(
+              isMoved || i >= sentCount ? 0 : sequence,
+              isMoved || report.isMoved(),
+              Numbers.clamp((nowMs - firstSentMs) / 1_000 + 1, 0, ViewingReport.MAX_UINT16)));
     }
+    firstSentMs = repeatCount == 0 ? nowMs : firstSentMs;
     sentCount =
         link.hasStamp() ? Math.min(pendingReports.size(), ViewingReport.MAX_COUNT_PER_EXCHANGE) : 0;
+    repeatCount = Math.max(repeatCount, sentCount);
     shardId = link.getShardId();
     return List.copyOf(pendingReports.subList(0, sentCount));
   }
@@ -125,6 +155,7 @@ final class ViewingCounter {
       pendingReports.subList(0, sentCount).clear();
       pendingReports = pendingReports.isEmpty() ? List.of() : pendingReports;
       sentCount = 0;
+      repeatCount = 0;
     }
   }
 
@@ -144,6 +175,7 @@ final class ViewingCounter {
   }
 
   private ViewingReport takeReport() {
+    latestNumber = latestNumber % ViewingReport.MAX_UINT16 + 1;
     var report =
         new ViewingReport(
             0,
@@ -156,7 +188,9 @@ final class ViewingCounter {
             Numbers.clamp(startupMs, 0, ViewingReport.MAX_DURATION_MS),
             Math.min(stallCount, ViewingReport.MAX_EVENT_COUNT),
             Numbers.clamp(stallMs, 0, ViewingReport.MAX_DURATION_MS),
-            false);
+            false,
+            latestNumber,
+            0);
     peerBytes -= report.peerKibibytes() * 1_024L;
     serverBytes -= report.serverKibibytes() * 1_024L;
     originBytes -= report.originKibibytes() * 1_024L;

@@ -41,7 +41,8 @@ class BlockFetchTest extends ClusterFixture {
 
   @Test
   void webPlayersFirstSegmentFetchesItsPartsOfTwoPiecesAtOnce() {
-    viewer.agent.awaitSegmentBytes(0, TITLE.pieceBytes() + 3L * BLOCK_BYTES, false, cluster.nowMs);
+    viewer.agent.awaitSegmentBytes(
+        0, TITLE.pieceBytes() + 3L * BLOCK_BYTES, false, false, cluster.nowMs);
     viewer.poll();
     cluster.runFor(50);
     viewer.agent.recordRead(8L * BLOCK_BYTES, cluster.nowMs);

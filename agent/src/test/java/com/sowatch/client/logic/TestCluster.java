@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sowatch.alto.SyntheticNetwork;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.Authenticator;
+import com.sowatch.core.ReceivedReport;
 import com.sowatch.core.Sender;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardPolicy;
@@ -35,12 +36,14 @@ import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.ViewingReport;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -134,16 +137,11 @@ final class TestCluster {
                 }
 
                 @Override
-                public void onViewing(
-                    Topology map,
-                    int viewerGroup,
-                    boolean isInCohort,
-                    ViewingReport report,
-                    boolean isPossibleDuplicate) {
-                  viewingReports.add(report);
-                  if (isPossibleDuplicate) {
-                    possibleDuplicates.add(report);
+                public void onViewing(ReceivedReport received) {
+                  if (reportIds.add(received.id())) {
+                    viewingReports.add(received.report());
                   }
+                  receivedReports.add(received);
                 }
               },
               random));
@@ -217,8 +215,12 @@ final class TestCluster {
   final List<ServerAddress> servers = new ArrayList<>();
   final List<TestOrigin> origins = new ArrayList<>();
   final PromiseChecker checker = new PromiseChecker();
+  final List<ReceivedReport> receivedReports = new ArrayList<>();
+
+  // The first reception of each id, which is what trackers count.
   final List<ViewingReport> viewingReports = new ArrayList<>();
-  final List<ViewingReport> possibleDuplicates = new ArrayList<>();
+  private final Set<Long> reportIds = new HashSet<>();
+
   long nowMs;
   long deliveredBytes;
   double lossProbability;

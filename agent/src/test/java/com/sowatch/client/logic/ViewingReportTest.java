@@ -5,10 +5,13 @@ import static com.sowatch.client.logic.ClusterFixture.createTitle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.sowatch.core.ReceivedReport;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Track;
 import com.sowatch.protocol.ViewingReport;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,7 +54,7 @@ class ViewingReportTest {
     loseAcknowledgement();
 
     assertEachByteIsCountedOnce();
-    assertThat(cluster.possibleDuplicates).isEmpty();
+    assertThat(listPossibleDuplicates()).isEmpty();
   }
 
   @Test
@@ -69,8 +72,10 @@ class ViewingReportTest {
     loseAcknowledgement();
     cluster.getShard(TITLE, 0).electLeader();
 
-    assertThat(assertDuplicatesAreBounded()).isPositive();
-    assertThat(cluster.possibleDuplicates).hasSizeBetween(1, ViewingReport.MAX_COUNT_PER_EXCHANGE);
+    assertEachByteIsCountedOnce();
+    assertThat(cluster.receivedReports).hasSizeGreaterThan(cluster.viewingReports.size());
+    assertThat(listPossibleDuplicates().getFirst().report().number()).isPositive();
+    assertThat(listPossibleDuplicates()).hasSizeBetween(1, ViewingReport.MAX_COUNT_PER_EXCHANGE);
   }
 
   @Test
@@ -81,8 +86,10 @@ class ViewingReportTest {
     cluster.getShard(TITLE, 0).isReachable = false;
     cluster.runFor(300_000);
 
-    assertThat(assertDuplicatesAreBounded()).isPositive();
-    assertThat(cluster.possibleDuplicates).hasSizeBetween(1, ViewingReport.MAX_COUNT_PER_EXCHANGE);
+    assertEachByteIsCountedOnce();
+    assertThat(cluster.receivedReports).hasSizeGreaterThan(cluster.viewingReports.size());
+    assertThat(listPossibleDuplicates().getFirst().report().number()).isPositive();
+    assertThat(listPossibleDuplicates()).hasSizeBetween(1, ViewingReport.MAX_COUNT_PER_EXCHANGE);
   }
 
   @Test
@@ -94,12 +101,12 @@ class ViewingReportTest {
     }
 
     assertEachByteIsCountedOnce();
-    assertThat(cluster.possibleDuplicates).isEmpty();
+    assertThat(listPossibleDuplicates()).isEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
-  void duplicatesAreBoundedThroughLossElectionsAndOutages(int seed) {
+  void idsRevealEveryDuplicateThroughLossElectionsAndOutages(int seed) {
     startCluster(3, seed);
     registerAtEveryShard();
     cluster.lossProbability = 0.3;
@@ -116,7 +123,7 @@ class ViewingReportTest {
     cluster.lossProbability = 0;
     cluster.shards.forEach(shard -> shard.isReachable = true);
 
-    assertDuplicatesAreBounded();
+    assertEachByteIsCountedOnce();
   }
 
   @Test
@@ -156,6 +163,76 @@ class ViewingReportTest {
     assertThat(sumReports(ViewingReport::stallMs)).isEqualTo(10_000 - Timing.PIECE_DEADLINE_MS);
   }
 
+  @Test
+  void repeatedReportStatesItsAge() {
+    loseAcknowledgement();
+    viewer.isOffline = true;
+    cluster.runFor(100_000);
+    cluster.getShard(TITLE, 0).electLeader();
+    viewer.isOffline = false;
+    cluster.runUntil(() -> !listPossibleDuplicates().isEmpty());
+
+    assertThat(listPossibleDuplicates().getFirst().report().ageSeconds()).isBetween(98, 160);
+  }
+
+  @Test
+  void repeatedReadsAreOneStartupOrOneStall() {
+    viewer.followReaders(TITLE, List.of(new Track(0, TITLE.getPieceCount(), 4_000)));
+    long startupMs = readDuringOutage(0);
+    long waitMs = readDuringOutage(500);
+    cluster.runFor(60_000);
+
+    assertThat(sumReports(ViewingReport::startupMs)).isCloseTo(startupMs, within(50L));
+    assertThat(sumReports(ViewingReport::stallCount)).isEqualTo(1);
+    assertThat(sumReports(ViewingReport::stallMs))
+        .isCloseTo(waitMs - Timing.PIECE_DEADLINE_MS, within(50L));
+  }
+
+  @Test
+  void blocksThatArriveSteadilyEndTheStartupAndAreNoStall() {
+    viewer.blocks.hasHashes = true;
+    viewer.downlinkBytesPerMs = TITLE.pieceBytes() / 6_000;
+    viewer.followReaders(TITLE, List.of(new Track(0, TITLE.getPieceCount(), 20_000)));
+    long maxWaitMs = 0;
+    for (long position = 0; position < 3L * TITLE.pieceBytes(); position += Title.BLOCK_BYTES) {
+      int piece = (int) (position / TITLE.pieceBytes());
+      int offset = (int) (position % TITLE.pieceBytes());
+      BooleanSupplier isVerified =
+          () ->
+              viewer.containsPiece(TITLE.id(), piece)
+                  || viewer.blocks.findMissingBlock(piece, offset) > offset;
+      long startMs = cluster.nowMs;
+      if (!isVerified.getAsBoolean()) {
+        viewer.readAt(position);
+        cluster.runUntil(isVerified::getAsBoolean);
+      }
+      maxWaitMs = Math.max(maxWaitMs, cluster.nowMs - startMs);
+    }
+    viewer.stop();
+    cluster.runFor(30_000);
+
+    assertThat(maxWaitMs).isLessThan(2_000);
+    assertThat(sumReports(ViewingReport::startupCount)).isEqualTo(1);
+    assertThat(sumReports(ViewingReport::startupMs)).isBetween(1L, maxWaitMs);
+    assertThat(sumReports(ViewingReport::stallCount)).isZero();
+  }
+
+  /** The reader gives up every 3 s, and repeats its read 1 s later. Returns its whole wait. */
+  private long readDuringOutage(int piece) {
+    long startMs = cluster.nowMs;
+    server.isCrashed = true;
+    for (int i = 0; i < 4; i++) {
+      viewer.readAt((long) piece * TITLE.pieceBytes());
+      cluster.runFor(3_000);
+      viewer.abandonPiece(piece);
+      cluster.runFor(1_000);
+    }
+    server.isCrashed = false;
+    viewer.readAt((long) piece * TITLE.pieceBytes());
+    cluster.runUntil(() -> viewer.containsPiece(TITLE.id(), piece));
+    return cluster.nowMs - startMs;
+  }
+
   private void startCluster(int shardCount, long seed) {
     cluster = new TestCluster(shardCount, seed);
     server = cluster.addServer(30);
@@ -180,20 +257,20 @@ class ViewingReportTest {
     viewer.isOffline = false;
   }
 
+  /** Ends the playback. Trackers look up only the ids of possible duplicates. */
   private void assertEachByteIsCountedOnce() {
-    assertThat(assertDuplicatesAreBounded()).isZero();
-  }
-
-  /** Ends the playback, and returns the kibibytes that were counted more than once. */
-  private long assertDuplicatesAreBounded() {
     cluster.runFor(60_000);
     viewer.stop();
     cluster.runFor(30_000);
-    long excess = sumReports(ViewingReport::serverKibibytes) - countReceivedKibibytes(true);
-    long maxExcess =
-        cluster.possibleDuplicates.stream().mapToLong(ViewingReport::serverKibibytes).sum();
-    assertThat(excess).isBetween(0L, maxExcess);
-    return excess;
+    assertThat(sumReports(ViewingReport::serverKibibytes)).isEqualTo(countReceivedKibibytes(true));
+    assertThat(cluster.receivedReports)
+        .filteredOn(received -> !received.isPossibleDuplicate())
+        .extracting(ReceivedReport::id)
+        .doesNotHaveDuplicates();
+  }
+
+  private List<ReceivedReport> listPossibleDuplicates() {
+    return cluster.receivedReports.stream().filter(ReceivedReport::isPossibleDuplicate).toList();
   }
 
   private long sumReports(ToLongFunction<ViewingReport> value) {

@@ -512,6 +512,6 @@ class OpenApiTest {
         0,
         0,
         List.of(new HeldLease(1, 1)),
-        List.of(new ViewingReport(0, 0, 1, 1, 1, 1, 1, 1, 1, 1, true)));
+        List.of(new ViewingReport(0, 0, 1, 1, 1, 1, 1, 1, 1, 1, true, 1, 1)));
   }
 }

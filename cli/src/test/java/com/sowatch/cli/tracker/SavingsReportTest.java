@@ -38,7 +38,7 @@ class SavingsReportTest {
   private CommandRunner runner;
 
   @Test
-  void reportCountsEveryByteAcrossARestartAndNamesItsGapsAndDuplicates() throws Exception {
+  void reportCountsEveryByteAcrossARestartAndAWithdrawalAndNamesItsGaps() throws Exception {
     try (var prometheus = new LocalPrometheus();
         var cluster =
             LocalCluster.startOrResume(
@@ -86,12 +86,18 @@ class SavingsReportTest {
         waitForServerBytes(firstBytes + secondBytes + TITLE_BYTES);
         cluster.getTracker(1).kill();
         cluster.getTracker(1).start();
-        await()
-            .atMost(TIMEOUT)
-            .pollInterval(Duration.ofSeconds(1))
-            .untilAsserted(() ->
-                assertThat(runner.tryCommand("report", "savings").errors())
-                    .contains("may be counted twice"));
+        cluster.waitUntilReady();
+      }
+      assertThat(fetchReport("--period=1h").gaps())
+          .extracting(SavingsReport.Gap::cause)
+          .anyMatch(cause -> cause.contains("a tracker restarted"));
+
+      long earlierBytes = fetchReport("--period=1h").total().serverBytes();
+      try (Viewer viewer = startViewer(delivery)) {
+        readTitle(viewer);
+        runner.runCommand("withdraw-title", "a,film");
+        assertThat(waitForServerBytes(earlierBytes + TITLE_BYTES))
+            .isEqualTo(earlierBytes + TITLE_BYTES);
       }
     }
   }

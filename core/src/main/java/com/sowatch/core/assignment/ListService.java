@@ -130,6 +130,10 @@ public final class ListService {
     warmUpEndMs = endMs;
   }
 
+  public Set<Integer> getWithdrawnTitleIds() {
+    return withdrawnTitleIds;
+  }
+
   public Answer answerDemand(int viewer, Purpose purpose, Demand demand, Swarm swarm, long nowMs) {
     if (!withdrawnTitleIds.isEmpty() && withdrawnTitleIds.contains(demand.titleId())) {
       return Answer.refuse(RefusalReason.TITLE_WITHDRAWN, WITHDRAWN_RETRY_MS);

@@ -2,6 +2,7 @@ package com.sowatch.core.assignment;
 
 import static com.sowatch.core.flat.Rows.NONE;
 
+import com.sowatch.core.ReceivedReport;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.index.Indexes;
 import com.sowatch.core.index.Locator;
@@ -24,7 +25,9 @@ import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.ViewingReport;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Turns what a viewer reports about its sources into reputations, bans and metrics. */
 public final class UsageProcessor {
@@ -47,6 +50,7 @@ public final class UsageProcessor {
   private final ServerIndex servers;
   private final LeaseLedger ledger;
   private final ShardObserver observer;
+  private final List<ReceivedReport> receivedReports = new ArrayList<>();
 
   public UsageProcessor(
       MemberTables tables, Indexes indexes, LeaseLedger ledger, ShardObserver observer) {
@@ -102,24 +106,43 @@ public final class UsageProcessor {
   }
 
   /**
-   * Passes on the reports that no exchange up to {@code acceptedSequence} has had. Only the leader
+   * Collects the reports that no exchange up to {@code acceptedSequence} has had. Only the leader
    * that the viewer echoes, and that still has its session, takes one as certainly new.
+   *
+   * @param withdrawnTitleIds a refusal may have counted a report of those
    */
   public void processViewingReports(
-      int viewer, Exchange exchange, long acceptedSequence, long term) {
+      int viewer,
+      Exchange exchange,
+      long acceptedSequence,
+      long term,
+      Set<Integer> withdrawnTitleIds) {
     boolean isSessionNew = acceptedSequence == 0 || exchange.echo().term() != term;
     List<ViewingReport> reports = exchange.usage().viewingReports();
     for (int i = 0; i < reports.size(); i++) {
-      long firstSequence = reports.get(i).firstSequence();
+      ViewingReport report = reports.get(i);
+      long firstSequence = report.firstSequence();
       if ((firstSequence == 0 ? exchange.sequence() : firstSequence) > acceptedSequence) {
-        observer.onViewing(
-            locator.getTopology(),
-            locator.locateMember(viewer),
-            swarms.isInCohort(viewer),
-            reports.get(i),
-            isSessionNew || reports.get(i).isMoved());
+        receivedReports.add(
+            new ReceivedReport(
+                ReceivedReport.computeId(members.getPeerId(viewer), exchange, report),
+                locator.getTopology(),
+                locator.locateMember(viewer),
+                swarms.isInCohort(viewer),
+                report,
+                isSessionNew
+                    || report.isMoved()
+                    || (!withdrawnTitleIds.isEmpty()
+                        && withdrawnTitleIds.contains(report.titleId()))));
       }
     }
+  }
+
+  /** Returns the reports that were collected since the previous call. */
+  public List<ReceivedReport> takeReports() {
+    List<ReceivedReport> reports = List.copyOf(receivedReports);
+    receivedReports.clear();
+    return reports;
   }
 
   private void recordDelivery(int viewer, int source, long byteCount, Usage usage, long nowMs) {

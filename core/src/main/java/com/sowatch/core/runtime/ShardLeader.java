@@ -343,6 +343,7 @@ public final class ShardLeader {
     pendingExchanges.onBatchCommitted();
     Batch batch = pending.batch();
     shard.getShardCountRecord().onCommitted(pending.shardCount());
+    shard.onBatchCommitted(batch);
     pendingBytes -= batch.records().length;
     long nowMs = runtime.scheduler.readMs();
     committedMs = nowMs;

@@ -12,12 +12,14 @@ import com.sowatch.core.ShardContact;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.ShardStatistics;
+import com.sowatch.core.ViewerCounts;
 import com.sowatch.core.assignment.HeartbeatScheduler;
 import com.sowatch.core.index.Indexes;
 import com.sowatch.core.member.ClockReading;
 import com.sowatch.core.member.LargeRecordLimiter;
 import com.sowatch.core.member.Members;
 import com.sowatch.core.member.SessionGuard;
+import com.sowatch.core.member.ViewerCensus;
 import com.sowatch.core.ranking.Explanation;
 import com.sowatch.core.ranking.ServerInspector;
 import com.sowatch.core.ranking.ViewerState;
@@ -77,6 +79,7 @@ public final class Shard {
 
   private final int shardId;
   private final ShardObserver observer;
+  private final ViewerCensus census = new ViewerCensus();
   private final RecordWriter writer = new RecordWriter();
   private final MemberTables tables;
   private final Members members;
@@ -236,7 +239,13 @@ public final class Shard {
     Reply reply =
         processor.applyExchange(
             member, sender, exchange, stamp, echoMs, routing, findRoute(sender, exchange), paceMs);
-    services.usageProcessor.processViewingReports(member, exchange, acceptedSequence, stamp.term());
+    services.usageProcessor.processViewingReports(
+        member,
+        exchange,
+        acceptedSequence,
+        stamp.term(),
+        services.listService.getWithdrawnTitleIds());
+    census.recordExchange(sender.getPeerId(), exchange, nowMs);
     return reply;
   }
 
@@ -317,7 +326,14 @@ public final class Shard {
       return null;
     }
     hasUnsealedReplies = false;
-    return new Batch(writer.takeRecords(), tables.hints.takeHints(services.notices.takeNotices()));
+    return new Batch(
+        writer.takeRecords(),
+        tables.hints.takeHints(services.notices.takeNotices()),
+        services.usageProcessor.takeReports());
+  }
+
+  public void onBatchCommitted(Batch batch) {
+    batch.reports().forEach(observer::onViewing);
   }
 
   /** Switches to {@code topology} if it is newer. Viewers get it with their next list. */
@@ -361,6 +377,11 @@ public final class Shard {
   /** Returns the load since the previous call. Call about every second. */
   public ShardLoad takeLoad(long nowMs) {
     return indexes.swarms().takeLoad(shardId, routing.splits().keySet(), nowMs);
+  }
+
+  /** Returns null if the shard has so many viewers that {@link #takeLoad} estimates them well. */
+  public @Nullable ViewerCounts countViewers(long nowMs) {
+    return census.countViewers(nowMs);
   }
 
   public ShardStatistics getStatistics() {

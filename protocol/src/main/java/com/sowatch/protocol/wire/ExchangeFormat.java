@@ -123,7 +123,9 @@ final class ExchangeFormat {
           .startupMs(report.startupMs())
           .stallCount((short) report.stallCount())
           .stallMs(report.stallMs())
-          .isMoved(Fields.encodeBoolean(report.isMoved()));
+          .isMoved(Fields.encodeBoolean(report.isMoved()))
+          .number(report.number())
+          .ageSeconds(report.ageSeconds());
     }
   }
 
@@ -142,6 +144,9 @@ final class ExchangeFormat {
   }
 
   private static ViewingReport decodeViewingReport(ExchangeDecoder.ViewingReportsDecoder entry) {
+    boolean hasNumber =
+        entry.actingBlockLength()
+            >= ExchangeDecoder.ViewingReportsDecoder.ageSecondsEncodingOffset() + Short.BYTES;
     return new ViewingReport(
         entry.firstSequence(),
         entry.titleId(),
@@ -154,7 +159,9 @@ final class ExchangeFormat {
         entry.stallCount(),
         entry.stallMs(),
         entry.actingBlockLength() > ExchangeDecoder.ViewingReportsDecoder.isMovedEncodingOffset()
-            && Fields.decodeBoolean(entry.isMoved()));
+            && Fields.decodeBoolean(entry.isMoved()),
+        hasNumber ? entry.number() : 0,
+        hasNumber ? entry.ageSeconds() : 0);
   }
 
   /** Ignores trailing bytes, which are padding or fields of a later version. */

@@ -305,7 +305,10 @@ class CodecTest {
           client.openReply(VIEWER.sessionKey(), datagram);
         }
       } catch (RejectedException e) {
-        assertThat(e.getRejectionCause()).isIn(RejectionCause.MALFORMED, RejectionCause.EXPIRED);
+        // A mutated template id can turn an exchange into a well-formed query of a server.
+        if (!"only a server may query title states".equals(e.getMessage())) {
+          assertThat(e.getRejectionCause()).isIn(RejectionCause.MALFORMED, RejectionCause.EXPIRED);
+        }
         rejectedCount++;
       }
     }

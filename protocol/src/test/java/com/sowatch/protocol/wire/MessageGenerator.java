@@ -68,7 +68,9 @@ final class MessageGenerator {
         pickInt(0, ViewingReport.MAX_DURATION_MS),
         pickInt(0, ViewingReport.MAX_EVENT_COUNT),
         pickInt(0, ViewingReport.MAX_DURATION_MS),
-        random.nextBoolean());
+        random.nextBoolean(),
+        pickInt(0, ViewingReport.MAX_UINT16),
+        pickInt(0, ViewingReport.MAX_UINT16));
   }
 
   Exchange generateExchange() {

@@ -266,7 +266,7 @@ public final class ClusterRoutes {
         leader == null ? 0 : leader.term(),
         roles,
         leader == null ? List.of() : leader.memberIds(),
-        shard == null ? 0 : shard.load().viewerCount(),
+        shard == null ? 0 : shard.countViewers().totalCount(),
         shard == null ? 0 : shard.statistics().leaseCount(),
         clientCounts);
   }
@@ -279,6 +279,16 @@ public final class ClusterRoutes {
         .flatMap(shard -> shard.load().titles().stream())
         .forEach(load ->
             loadsByTitleId.computeIfAbsent(load.titleId(), _ -> new ArrayList<>()).add(load));
+    Map<Integer, Integer> viewerCounts = new TreeMap<>();
+    for (NodeReport.LedShard shard : shards) {
+      shard
+          .countViewers()
+          .countsByTitleId()
+          .forEach((titleId, count) -> {
+            viewerCounts.merge(titleId, count, Integer::sum);
+            loadsByTitleId.putIfAbsent(titleId, List.of());
+          });
+    }
     var catalogue = new Catalogue(control.getStore());
     List<ClusterStatus.HotTitle> titles = new ArrayList<>();
     loadsByTitleId.forEach((titleId, loads) -> {
@@ -287,7 +297,7 @@ public final class ClusterRoutes {
           new ClusterStatus.HotTitle(
               titleId,
               catalogue.findName(titleId),
-              loads.stream().mapToInt(ShardLoad.TitleLoad::viewerCount).sum(),
+              viewerCounts.getOrDefault(titleId, 0),
               loads.stream().mapToDouble(ShardLoad.TitleLoad::joinsPerSecond).sum(),
               split == null ? 1 : split.partitions().size()));
     });

@@ -5,7 +5,14 @@ import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
+import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.control.NodeRpc;
+import com.sowatch.tracker.control.RepeatingTask;
+import com.sowatch.tracker.report.ReportDeduplicator;
+import com.sowatch.tracker.report.ReportDeduplicator.Answer;
+import com.sowatch.tracker.report.ReportDeduplicator.Query;
 import com.sowatch.tracker.report.SavingsReports;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
@@ -14,7 +21,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The savings report, as JSON or CSV. */
 public final class ReportRoutes {
+  private static final NodeRpc.Method<Query, Answer> FIND_REPORTS =
+      new NodeRpc.Method<>("reports.find", Query.class, Answer.class, Duration.ofSeconds(2));
+
   private ReportRoutes() {}
+
+  /** Answers the other trackers' queries from now on, and returns the task that asks them. */
+  public static RepeatingTask createDeduplicationTask(
+      ControlPlane control, ReportDeduplicator deduplicator) {
+    control.getRpc().registerHandler(FIND_REPORTS, deduplicator::answerQuery);
+    return new RepeatingTask(
+        "report-deduplication",
+        ReportDeduplicator.RESOLUTION_INTERVAL,
+        () -> {
+          if (control.getLayout().hasValue()) {
+            deduplicator.resolveReports(
+                control.getLayout().getValue().getMemberIds(),
+                (nodeIds, query) -> control.getRpc().callNodes(nodeIds, FIND_REPORTS, query));
+          }
+        });
+  }
 
   public static void addRoutes(HttpService http, SavingsReports reports) {
     Routes.addJsonRoute(

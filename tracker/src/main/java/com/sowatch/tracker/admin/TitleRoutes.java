@@ -315,14 +315,11 @@ public final class TitleRoutes {
     call.checkQueryNames(List.of("address", "peer_id", "piece", "reachability"));
     Title title = Routes.requireTitle(catalogue, call).title();
     String pieceText = call.getQueryParameter("piece");
-    int piece =
-        pieceText == null
-            ? 0
-            : (int) Routes.parseNumber("piece", pieceText, 0, title.getPieceCount() - 1);
     String peerIdText = call.getQueryParameter("peer_id");
     if (peerIdText != null) {
       long peerId = Routes.parseNumber("peer_id", peerIdText, 0, Long.MAX_VALUE);
-      ViewerFinder.Match match = viewers.findViewer(peerId, title.id());
+      ViewerFinder.Match match = viewers.findViewer(peerId, listEditions(title));
+      Title edition = match.title();
       ViewerState viewer = match.state();
       Reachability reachability =
           call.getQueryParameter("reachability") == null
@@ -332,13 +329,14 @@ public final class TitleRoutes {
               new Query(
                   match.shardId(),
                   viewer.address(),
-                  title.id(),
-                  pieceText == null ? viewer.piece() : piece,
+                  edition.id(),
+                  pieceText == null ? viewer.piece() : parsePiece(pieceText, edition),
                   reachability,
                   false),
               viewer)
           .withoutSource(peerId);
     }
+    int piece = pieceText == null ? 0 : parsePiece(pieceText, title);
     Endpoint address = parseAddress(call);
     Topology map = topology.get();
     long localityKey =
@@ -346,6 +344,23 @@ public final class TitleRoutes {
     int shardId = control.getRouting().findShard(title.id(), localityKey);
     return explainQuery(
         new Query(shardId, address, title.id(), piece, parseReachability(call), false), null);
+  }
+
+  /** Returns {@code title}, and then the replaced titles of its name, which viewers may finish. */
+  private List<Title> listEditions(Title title) {
+    String name = catalogue.findName(title.id());
+    List<TitleRecord> records = name == null ? List.of() : catalogue.listSuccession(name);
+    return Stream.concat(
+            Stream.of(title),
+            records.reversed().stream()
+                .filter(record -> record.state() != TitleRecord.State.DELETED)
+                .map(record -> record.entry().title()))
+        .distinct()
+        .toList();
+  }
+
+  private static int parsePiece(String text, Title title) {
+    return (int) Routes.parseNumber("piece", text, 0, title.getPieceCount() - 1);
   }
 
   private ShardExplanation explainQuery(Query query, @Nullable ViewerState viewer)

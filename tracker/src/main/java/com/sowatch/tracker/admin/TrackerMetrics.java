@@ -131,7 +131,7 @@ final class TrackerMetrics {
         report,
         replica -> Math.max(0, replica.lastLogIndex() - replica.appliedIndex()));
     addShardGauge(
-        "viewers", "Viewers of a led shard.", report, shard -> shard.load().viewerCount());
+        "viewers", "Viewers of a led shard.", report, shard -> shard.countViewers().totalCount());
     addShardGauge(
         "leases", "Leases of a led shard.", report, shard -> shard.statistics().leaseCount());
     addGauge(

@@ -1,10 +1,12 @@
 package com.sowatch.tracker.admin;
 
 import com.sowatch.alto.Topology;
+import com.sowatch.core.ReceivedReport;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.TopologyCache;
 import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.ViewingReport;
+import com.sowatch.tracker.report.ReportDeduplicator;
 import com.sowatch.tracker.report.ViewingCounters;
 import com.sowatch.tracker.report.ViewingMetrics;
 import java.util.HashMap;
@@ -58,18 +60,18 @@ public final class TrafficRecorder {
       }
 
       @Override
-      public void onViewing(
-          Topology topology,
-          int viewerGroup,
-          boolean isInCohort,
-          ViewingReport report,
-          boolean isPossibleDuplicate) {
-        counters.addReport(topology, viewerGroup, isInCohort, report, isPossibleDuplicate);
+      public void onViewing(ReceivedReport received) {
+        viewing.getDeduplicator().addReport(received, counters);
+        ViewingReport report = received.report();
         if (report.originKibibytes() > 0) {
           originBytes.add(1_024L * report.originKibibytes());
         }
       }
     };
+  }
+
+  public ReportDeduplicator getDeduplicator() {
+    return viewing.getDeduplicator();
   }
 
   /** Returns whether the bytes came from another ISP. */

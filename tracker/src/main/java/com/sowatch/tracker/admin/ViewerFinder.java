@@ -4,6 +4,7 @@ import com.sowatch.core.ranking.ViewerState;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.http.HttpError;
+import com.sowatch.protocol.Title;
 import com.sowatch.replication.Replica;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.NodeRpc;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 
 /** Looks for a viewer in the shards that host its title. */
 final class ViewerFinder {
-  record Match(int shardId, ViewerState state) {}
+  record Match(Title title, int shardId, ViewerState state) {}
 
   private record Query(int shardId, long peerId, int titleId) {}
 
@@ -42,21 +43,25 @@ final class ViewerFinder {
                                 .toArray(ViewerState[]::new))));
   }
 
-  /** Returns the first shard in which it fetches the title, or else one that knows it. */
-  Match findViewer(long peerId, int titleId) throws HttpError, InterruptedException {
+  /**
+   * Returns the first shard in which it fetches one of {@code titles}, or else one that knows it.
+   */
+  Match findViewer(long peerId, List<Title> titles) throws HttpError, InterruptedException {
     Match match = null;
-    for (int shardId : listShardIds(titleId)) {
-      int leaderId = control.findLeaderId(shardId);
-      if (leaderId == Replica.NO_LEADER) {
-        continue;
-      }
-      for (ViewerState state :
-          control.getRpc().callNode(leaderId, FIND_VIEWER, new Query(shardId, peerId, titleId))) {
-        if (state.isFetching()) {
-          return new Match(shardId, state);
+    for (Title title : titles) {
+      for (int shardId : listShardIds(title.id())) {
+        int leaderId = control.findLeaderId(shardId);
+        if (leaderId == Replica.NO_LEADER) {
+          continue;
         }
-        if (match == null || state.lastExchangeAgeMs() < match.state.lastExchangeAgeMs()) {
-          match = new Match(shardId, state);
+        var query = new Query(shardId, peerId, title.id());
+        for (ViewerState state : control.getRpc().callNode(leaderId, FIND_VIEWER, query)) {
+          if (state.isFetching()) {
+            return new Match(title, shardId, state);
+          }
+          if (match == null || state.lastExchangeAgeMs() < match.state.lastExchangeAgeMs()) {
+            match = new Match(title, shardId, state);
+          }
         }
       }
     }

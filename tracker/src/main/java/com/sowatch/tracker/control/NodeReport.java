@@ -1,11 +1,13 @@
 package com.sowatch.tracker.control;
 
 import com.sowatch.core.ShardStatistics;
+import com.sowatch.core.ViewerCounts;
 import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.tracker.jit.WarmUpPhase;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,26 @@ public record NodeReport(
     static final Links HEALTHY = new Links(List.of(), List.of());
   }
 
-  /** The last second of a shard. */
-  public record LedShard(ShardLoad load, ShardStatistics statistics) {}
+  /**
+   * The last second of a shard.
+   *
+   * @param census null if the shard has too many viewers for one, and from 92c502a9
+   */
+  public record LedShard(
+      ShardLoad load, ShardStatistics statistics, @Nullable ViewerCounts census) {
+    public LedShard(ShardLoad load, ShardStatistics statistics) {
+      this(load, statistics, null);
+    }
+
+    public ViewerCounts countViewers() {
+      return census != null
+          ? census
+          : new ViewerCounts(
+              load.viewerCount(),
+              load.titles().stream()
+                  .collect(
+                      Collectors.toMap(
+                          ShardLoad.TitleLoad::titleId, ShardLoad.TitleLoad::viewerCount)));
+    }
+  }
 }

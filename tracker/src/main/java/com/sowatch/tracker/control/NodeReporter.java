@@ -154,7 +154,10 @@ final class NodeReporter {
                     .callShard(
                         shardId,
                         (shard, nowMs) ->
-                            new NodeReport.LedShard(shard.takeLoad(nowMs), shard.getStatistics()))
+                            new NodeReport.LedShard(
+                                shard.takeLoad(nowMs),
+                                shard.getStatistics(),
+                                shard.countViewers(nowMs)))
                     .handle((sample, _) -> Optional.ofNullable(sample)))
             .toList();
     List<CompletableFuture<ShardContact>> contactSamples =

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.report;
 
 import com.sowatch.alto.Topology;
+import com.sowatch.core.ReceivedReport;
 import com.sowatch.core.TopologyCache;
 import com.sowatch.protocol.ViewingReport;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -18,14 +19,10 @@ public final class ViewingCounters {
     this.rows = rows;
   }
 
-  public void addReport(
-      Topology topology,
-      int viewerGroup,
-      boolean isInCohort,
-      ViewingReport report,
-      boolean isPossibleDuplicate) {
+  void addReport(ReceivedReport received, boolean isPossibleDuplicate) {
+    ViewingReport report = received.report();
     int kibibytes = report.peerKibibytes() + report.serverKibibytes() + report.originKibibytes();
-    int ispRow = findIspRow(topology, viewerGroup, isInCohort);
+    int ispRow = findIspRow(received.topology(), received.viewerGroup(), received.isInCohort());
     int titleRow = rows.recordTitle(report.titleId(), kibibytes);
     addToRow(ispRow, report);
     addToRow(titleRow, report);

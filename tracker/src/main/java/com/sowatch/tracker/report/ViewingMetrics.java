@@ -1,5 +1,6 @@
 package com.sowatch.tracker.report;
 
+import com.sowatch.source.runtime.MonotonicClock;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -24,6 +25,9 @@ public final class ViewingMetrics {
   static final String MEMBERS_NAME = "sowatch_tracker_members";
   static final String TRACKER_LABEL = "tracker_id";
 
+  private static final int NO_SHARD = -1;
+
+  private final ReportDeduplicator deduplicator;
   private final Labels trackerLabels;
   private final long startMs = System.currentTimeMillis();
   private final ViewingRows rows = new ViewingRows();
@@ -31,6 +35,11 @@ public final class ViewingMetrics {
 
   public ViewingMetrics(String clusterId, int nodeId) {
     trackerLabels = Labels.of("cluster_id", clusterId, TRACKER_LABEL, Integer.toString(nodeId));
+    deduplicator = new ReportDeduplicator(nodeId, getCounters(NO_SHARD), MonotonicClock::readMs);
+  }
+
+  public ReportDeduplicator getDeduplicator() {
+    return deduplicator;
   }
 
   public ViewingCounters getCounters(int shardId) {

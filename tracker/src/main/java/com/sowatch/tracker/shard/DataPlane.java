@@ -69,6 +69,7 @@ public final class DataPlane implements AutoCloseable {
     this.nodeId = nodeId;
     this.observers = observers;
     node = new NodeState(settings, keyRing, threadPolicy);
+    node.refusedReportObserver = observers.apply(0);
   }
 
   /**

@@ -44,7 +44,7 @@ import java.util.stream.IntStream;
  */
 final class JitWarmUp {
   private static final ViewingReport VIEWING_REPORT =
-      new ViewingReport(0, 0, 1, 0, 0, 1, 0, 0, 0, 0, false);
+      new ViewingReport(0, 0, 1, 0, 0, 1, 0, 0, 0, 0, false, 1, 0);
 
   private static final int CLIENT_COUNT = 2_000;
   private static final int SERVER_COUNT = 40;

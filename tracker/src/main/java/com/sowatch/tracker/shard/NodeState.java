@@ -1,5 +1,6 @@
 package com.sowatch.tracker.shard;
 
+import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.runtime.LeaderHint;
 import com.sowatch.core.runtime.NodeContext;
@@ -30,6 +31,10 @@ final class NodeState {
   final List<ServingThread> threads = new CopyOnWriteArrayList<>();
   final ThreadPolicy threadPolicy;
   volatile KeyRing keyRing;
+
+  /** It gets only possible duplicates, from any serving thread. */
+  volatile ShardObserver refusedReportObserver = ShardObserver.NONE;
+
   volatile TitleStateLog titleStates = new TitleStateLog(List.of());
   volatile TitleStateLog subjectStates = new TitleStateLog(List.of());
   volatile long revocationVersion;

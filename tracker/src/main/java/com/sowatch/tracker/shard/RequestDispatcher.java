@@ -1,10 +1,15 @@
 package com.sowatch.tracker.shard;
 
+import com.sowatch.alto.Topology;
+import com.sowatch.core.ReceivedReport;
 import com.sowatch.core.runtime.ShardRuntime;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Signal;
+import com.sowatch.protocol.ViewingReport;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.Token;
@@ -102,8 +107,29 @@ final class RequestDispatcher implements TrackerCodec.KeyCache {
     node.metrics.exchanges.incrementCount(request.getExchange().purpose());
     Refusal denial = keys.getGrantChecker().findRefusal(request, sender, node, nowEpochSecond);
     if (denial != null) {
+      if (denial.reason() == RefusalReason.TITLE_WITHDRAWN) {
+        countRefusedReports(sender, request.getExchange());
+      }
       replies.sendReply(sender, Reply.refuse(request.getExchange(), denial, null));
     }
     return denial == null;
+  }
+
+  /**
+   * No shard gets a further exchange of a withdrawn title's viewer, so its last reports end here.
+   */
+  private void countRefusedReports(ClientSender sender, Exchange exchange) {
+    Topology topology = node.context.topology;
+    Endpoint address = sender.getAddress();
+    for (ViewingReport report : exchange.usage().viewingReports()) {
+      node.refusedReportObserver.onViewing(
+          new ReceivedReport(
+              ReceivedReport.computeId(sender.getPeerId(), exchange, report),
+              topology,
+              topology.findGroup(address.addressHigh(), address.addressLow()),
+              node.context.policy.peers().isInCohort(sender.getPeerId()),
+              report,
+              true));
+    }
   }
 }

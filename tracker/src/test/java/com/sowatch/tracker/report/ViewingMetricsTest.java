@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
+import com.sowatch.core.ReceivedReport;
 import com.sowatch.protocol.ViewingReport;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import java.util.Map;
@@ -40,10 +41,13 @@ class ViewingMetricsTest {
     metrics
         .getCounters(shardId)
         .addReport(
-            MAP,
-            0,
-            true,
-            new ViewingReport(0, titleId, kibibytes, 0, 0, 0, 0, 0, 0, 0, false),
+            new ReceivedReport(
+                0,
+                MAP,
+                0,
+                true,
+                new ViewingReport(0, titleId, kibibytes, 0, 0, 0, 0, 0, 0, 0, false, 1, 0),
+                false),
             false);
   }
 
