@@ -36,6 +36,15 @@ function watchStatus(sowatch, hls) {
     stateText = `Sowatch is ${state}${error ? `: ${error.message}` : ""}`;
     showStatus(stateText);
   });
+  video.addEventListener("waiting", () => {
+    if (document.querySelector("#status").textContent === stateText && !video.seeking) {
+      showStatus(`${stateText}, but playback waits for data from a peer, server or origin.`);
+    }
+  });
+  video.addEventListener("playing", () => showStatus(stateText));
+  video.addEventListener("error", () =>
+    showStatus(`The browser cannot play the title: ${video.error.message}`),
+  );
   hls.on(Hls.Events.FRAG_LOADED, () => showStatus(stateText));
   hls.on(Hls.Events.ERROR, (_, event) => {
     if (event.fatal || event.type === Hls.ErrorTypes.NETWORK_ERROR) {

@@ -41,6 +41,7 @@ export async function startCluster(directory, options) {
   }
   return {
     directory,
+    output,
     accountUrl: env.SOWATCH_ACCOUNT,
     pageUrl: /Web player: +(\S+)/.exec(output)[1],
     runCommand: (...parameters) => runProgram(LAUNCHER, parameters, { env }),

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * under that shard's leases. No deadline depends on it, so it gives up at any difficulty. See
  * journal/isp-copies.md.
  */
-final class Copier {
+// Not final: TeaVM would bind its calls statically, and so keep it in the browser's bundle.
+class Copier {
   private static final int MEAN_REQUEST_INTERVAL_MS = 60_000;
 
   /** An order ends after this long without a grant or a piece. It is time to wake a holder. */

@@ -35,6 +35,9 @@ import picocli.CommandLine.Spec;
     subcommands = ClusterInitCommand.class)
 public final class ClusterCommand {
   private static final int SERVER_SLOT_COUNT = 100;
+  private static final String ENCODING_COMMAND =
+      "  mkdir -p %1$s && ffmpeg -nostdin -y -v error -f lavfi -i testsrc2=duration=120 -g 50"
+          + " -hls_playlist_type vod %1$s/index.m3u8%n";
   private static final int WEB_GATEWAY_COUNT = 2;
   private static final int MAX_SERVER_COUNT = 64;
 
@@ -151,23 +154,26 @@ public final class ClusterCommand {
             formatExport("SOWATCH_CREDENTIAL_FILE", cluster.getCredentialFile()),
             formatExport("SOWATCH_CONTENT_DIRECTORY", delivery.getContentDirectory()),
             formatExport("SOWATCH_ACCOUNT", delivery.getAccountUri())));
+    String sampleDirectory = quoteForShell(cluster.getDirectory().resolve("sample"));
     spec.commandLine()
         .getOut()
         .printf(
             """
             The cluster is ready. In another terminal:
 
-              source %s
-              sowatch status
-              sowatch publish %s --name movie
-              sowatch watch movie
+              source %1$s
+              %2$s status
+            %3$s  %2$s publish %4$s --name movie
+              %2$s watch movie
 
-            Web player:  %s (for HLS titles; open two windows to see them share)
-            Status page: %s (it asks for the content of %s)
+            Web player:  %5$s (for HLS titles, such as movie; open two windows to see them share)
+            Status page: %6$s (it asks for the content of %7$s)
             Press Ctrl-C to stop every process.
             """,
             quoteForShell(environmentFile),
-            !hasServers ? "https://cdn.example.com/movie/master.m3u8" : "movie.mp4",
+            quoteForShell(System.getProperty("sowatch.launcher", "sowatch")),
+            hasServers ? ENCODING_COMMAND.formatted(sampleDirectory) : "",
+            hasServers ? sampleDirectory : "https://cdn.example.com/movie/master.m3u8",
             pageUrl,
             urls.getFirst().resolve("/"),
             cluster.getCredentialFile());

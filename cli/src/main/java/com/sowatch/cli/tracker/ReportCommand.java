@@ -75,7 +75,7 @@ public final class ReportCommand {
       SavingsReport.PossibleDuplicates duplicates = report.possibleDuplicates();
       if (duplicates != null) {
         output.printWarning(
-            "up to %s, in %d of the viewers' reports, may be counted twice: their leader or shard changed"
+            "up to %s, in %d of the viewers' reports, may be counted twice: a tracker could not say whether it had counted them"
                 .formatted(formatBytes(duplicates.byteCount()), duplicates.reportCount()));
       }
     }

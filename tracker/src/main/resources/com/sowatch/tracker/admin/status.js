@@ -6,7 +6,7 @@ const MAX_ISP_COUNT = 30;
 const HEAT_DECADE_COUNT = 4;
 const OTHER_ISP = "(other)";
 // The remaining reasons only redirect or postpone an exchange.
-const FAILURE_REASONS = ["overloaded", "no_source", "map_behind", "rate_limited", "invalid"];
+const FAILURE_REASONS = ["overloaded", "no_quorum", "no_source", "map_behind", "rate_limited", "invalid"];
 
 const getElement = (id) => document.getElementById(id);
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
@@ -72,7 +72,10 @@ function renderCluster(status) {
   renderTable("groups", ["Group", "Term", "Viewers", "Leases", "Replicas"],
     status.groups.map((group) => [
       group.id, group.term, formatCount(group.viewer_count), formatCount(group.lease_count),
-      Object.entries(group.roles).map(([nodeId, role]) => createElement("span", `${nodeId} ${role}`, `role ${role}`)),
+      Object.entries(group.roles).map(([nodeId, role]) => {
+        const isVoting = group.voter_ids.length === 0 || group.voter_ids.includes(Number(nodeId));
+        return createElement("span", `${nodeId} ${role}${isVoting ? "" : ", non-voting"}`, `role ${role}`);
+      }),
     ]));
   const clientCounts = new Map();
   for (const [name, count] of status.groups.flatMap((group) => Object.entries(group.client_counts ?? {}))) {
@@ -198,6 +201,7 @@ function createPlot({ start, end, gaps, timeline }, [heading, member, format]) {
 
 function buildReportQuery() {
   const query = new URLSearchParams({ by: getElement("report-by").value, period_seconds: getElement("report-period").value });
+  if (getElement("report-end").validity.badInput) throw new Error("the end is incomplete; enter a date and a time, or clear it");
   if (getElement("report-end").value) query.set("end", new Date(getElement("report-end").value).toISOString());
   return query.toString();
 }
@@ -205,7 +209,7 @@ function buildReportQuery() {
 function listReportWarnings({ gaps, possible_duplicates: duplicates }) {
   return [
     ...gaps.map((gap) => `The data has a gap between ${formatTime(gap.start)} and ${formatTime(gap.end)}: ${gap.cause}`),
-    ...(duplicates ? [`Up to ${formatBytes(duplicates.byte_count)}, in ${formatCount(duplicates.report_count)} of the viewers' reports, may be counted twice: their leader or shard changed`] : []),
+    ...(duplicates ? [`Up to ${formatBytes(duplicates.byte_count)}, in ${formatCount(duplicates.report_count)} of the viewers' reports, may be counted twice: a tracker could not say whether it had counted them`] : []),
   ];
 }
 
@@ -214,13 +218,25 @@ function renderReportWarnings(texts) {
 }
 
 let reportDueMs = 0;
+let reportRequestCount = 0;
+// The options to which the report's section refers.
+let shownOptions;
+
+const describeReportOptions = () =>
+  ["report-by", "report-period", "report-end"].map((id) => `${getElement(id).value} ${getElement(id).validity.badInput}`).join();
+
+const fetchReport = async () => (await fetchResponse(`v1/reports/savings?${buildReportQuery()}&timeline=true`, 100_000)).json();
 
 async function refreshReport() {
   reportDueMs = Date.now() + REPORT_REFRESH_MS;
-  const query = buildReportQuery();
-  const { report, error } = await fetchResponse(`v1/reports/savings?${query}&timeline=true`, 100_000)
-    .then(async (response) => ({ report: await response.json() }), (failure) => ({ error: failure }));
-  if (query !== buildReportQuery()) return;
+  const requestNumber = ++reportRequestCount;
+  if (describeReportOptions() !== shownOptions) {
+    shownOptions = describeReportOptions();
+    renderReportWarnings(["Loading the report…"]);
+    ["report-plots", "report"].forEach((id) => getElement(id).replaceChildren());
+  }
+  const { report, error } = await fetchReport().then((result) => ({ report: result }), (failure) => ({ error: failure }));
+  if (requestNumber !== reportRequestCount) return;
   renderReportWarnings(error ? [`No report: ${error.message}`] : listReportWarnings(report));
   getElement("report-plots").replaceChildren(
     ...(error ? [] : REPORT_COLUMNS.filter((column) => column[3]).map((column) => createPlot(report, column))));
@@ -246,13 +262,21 @@ async function fetchResponse(path, timeoutMs) {
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem("credential")}` },
     signal: AbortSignal.timeout(timeoutMs),
+  }).catch((error) => {
+    const problem = error.name === "TimeoutError" ? `did not answer within ${timeoutMs / 1000} s` : "cannot be reached";
+    throw new Error(`this page's tracker, at ${location.host}, ${problem}`);
   });
-  if (response.status === 401 || response.status === 403) sessionStorage.removeItem("credential");
+  if (response.status === 401 || response.status === 403) {
+    sessionStorage.removeItem("credential");
+    throw new Error(`the tracker refused the credential: ${(await response.json()).error}`);
+  }
   if (!response.ok) throw new Error((await response.json()).error);
   return response;
 }
 
 const fetchJson = async (path) => (await fetchResponse(path, 10_000)).json();
+
+let updateTime;
 
 async function refreshPage() {
   if (sessionStorage.getItem("credential")) {
@@ -265,8 +289,13 @@ async function refreshPage() {
       if (Date.now() >= reportDueMs) refreshReport();
       getElement("content").hidden = false;
       getElement("error").textContent = "";
+      updateTime = new Date();
+      document.body.classList.remove("stale");
     } catch (error) {
-      getElement("error").textContent = `Not updating: ${error.message}`;
+      getElement("error").textContent =
+        `No status: ${error.message}${updateTime ? `. The figures below are from ${updateTime.toLocaleTimeString()}` : ""}`;
+      getElement("cluster").textContent = "";
+      document.body.classList.add("stale");
     }
   }
   getElement("login").hidden = Boolean(sessionStorage.getItem("credential"));
@@ -282,6 +311,8 @@ getElement("login").addEventListener("submit", (event) => {
   refreshPage();
 });
 getElement("report-options").addEventListener("change", refreshReport);
+// An incomplete date has the empty value, so it causes no change event.
+getElement("report-end").addEventListener("keyup", () => describeReportOptions() !== shownOptions && refreshReport());
 getElement("report-csv").addEventListener("click", downloadReport);
 // A wall display passes the credential in the fragment, which browsers do not send.
 if (location.hash) {
