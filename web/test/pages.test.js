@@ -61,7 +61,8 @@ describe("the pages of `cluster up`", () => {
     await waitForText(page, "#figures", /^Viewers\s+3\s/);
 
     for (let i = 0; i < 4; i++) {
-      const status = await (await page.waitForResponse(/v1\/status/)).json();
+      const response = await page.waitForResponse(`${statusUrl}v1/status`);
+      const status = await response.json();
       assert.deepEqual(
         status.hot_titles.map((title) => [title.name, title.viewer_count]),
         [["long", 3]],
@@ -128,17 +129,17 @@ describe("the pages of `cluster up`", () => {
 
   it("show the loss of trackers, of their quorum and of the page's own tracker", async (test) => {
     const page = await openStatusPage(test);
-    await cluster.signalRole("tracker-3", 9);
+    await cluster.signalRole("tracker-3/tracker", 9);
     await waitForText(page, "#groups", /3 unreachable, non-voting/);
 
-    await cluster.signalRole("tracker-2", 9);
+    await cluster.signalRole("tracker-2/tracker", 9);
     await playTitle(test, "long");
     await waitUntil("a share of refusals for no other reason", async () => {
       const text = await readText(page, "#content");
       return /no quorum/.test(text) && /Refused\s+[1-9]/.test(text);
     });
 
-    await cluster.signalRole("tracker-1", 9);
+    await cluster.signalRole("tracker-1/tracker", 9);
     await page.evaluate(() => scrollTo(0, document.body.scrollHeight));
     await waitForText(page, "#error", /tracker, at \S+, cannot be reached. The figures below/);
     assert.equal(await readText(page, "#cluster"), "");

@@ -171,11 +171,13 @@ class OpenApiTest {
             .map(measure ->
                 Map.of("metric", Map.of("measure", measure), "values", List.of(List.of(0, "1"))))
             .toList();
-    http.addRoute(
-        "POST",
-        "/api/v1/query_range",
-        Access.PUBLIC,
-        call -> call.sendJson(Map.of("data", Map.of("result", result))));
+    for (String path : List.of("/api/v1/query_range", "/api/v1/query")) {
+      http.addRoute(
+          "POST",
+          path,
+          Access.PUBLIC,
+          call -> call.sendJson(Map.of("data", Map.of("result", result))));
+    }
     http.start();
     return "http://" + Endpoint.fromSocketAddress(http.getLocalAddress());
   }

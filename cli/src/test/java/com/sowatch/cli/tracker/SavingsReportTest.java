@@ -95,7 +95,7 @@ class SavingsReportTest {
       long earlierBytes = fetchReport("--period=1h").total().serverBytes();
       try (Viewer viewer = startViewer(delivery)) {
         readTitle(viewer);
-        runner.runCommand("withdraw-title", "a,film");
+        runner.runCommand("policy", "withdraw-title", "a,film", "--wait=0");
         assertThat(waitForServerBytes(earlierBytes + TITLE_BYTES))
             .isEqualTo(earlierBytes + TITLE_BYTES);
       }
