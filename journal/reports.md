@@ -23,7 +23,7 @@ The options that lost were rejected by reasoning, and not built.
 ## What a report misses or repeats
 - A killed tracker's counts since the last scrape. The report names that gap.
 - The last interval of a viewer that vanishes.
-- A report whose acknowledgement was lost is counted again by another shard or a new leader. The report [states a bound](bugs/repeated-report.md). I had guessed that too rare for a test to meet: at 30% loss, one viewer's fallback repeated 1 piece in 90.
+- A report whose acknowledgement was lost is counted again if its first tracker [cannot be asked](report-deduplication.md). The report states a bound. I had guessed that too rare for a test to meet: at 30% loss, one viewer's fallback repeated 1 piece in 90.
 - A title's bytes from before it got a row are in `(other)`.
 
 A title that stays open while paused lowers the rebuffering share.

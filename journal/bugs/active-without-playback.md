@@ -1,11 +1,11 @@
-# active-without-playback: the player page says "Sowatch is active" beside a frozen video
+# active-without-playback: the player page said only "active" beside a frozen video
 
 Status: fixed
 
-It happened with a DASH title, and after the loss of all servers. A model testing the page of `cluster up` found it.
+A model trying the pages opened a DASH title, and killed all servers during playback.
 
-**Cause.** The page did not listen for the player's errors.
+**Cause.** The page showed only Sowatch's state. Once it also showed the errors of hls.js, those still came only after a request's timeout.
 
-**Fix.** It shows them, above the video, until a segment has loaded.
+**Fix.** It also says when playback waits for data, and shows the video element's errors.
 
-**Tests.** `web/test/players.test.js`.
+**Tests.** `web/test/pages.test.js`, and `web/test/players.test.js` for the DASH title.

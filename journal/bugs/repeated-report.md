@@ -5,7 +5,7 @@ Status: open
 A viewer repeats a report until a shard acknowledges it. A leader recognizes the repetition by the viewer's last accepted sequence, which is soft state. A new leader lacks that sequence, and so does the shard to which
 the viewer falls back, so either counted the report again, and the savings report gave the sum as exact.
 
-**Fix.** The figures still include such a report, and now state an upper bound of the excess: `possible_duplicates`, a warning, and a CSV column. A leader takes a report as certainly new only if all of these hold:
+**Fix.** Trackers [ask each other](../report-deduplication.md) for the id of each report that may be a repetition, and count it once. A leader takes a report as certainly new only if all of these hold:
 
 | Condition | What it excludes |
 |---|---|
@@ -14,7 +14,9 @@ the viewer falls back, so either counted the report again, and the savings repor
 | The report lacks `is_moved` | A count by another shard, which may know the viewer as a source |
 
 So at most one count of each report is unmarked. A viewer leaves reports out of a link's first exchange, or every change of title would add to the bound. That delays a title's last report by one exchange.
-The bound is loose: after a failover it has each viewer's next report, although few of those were counted before. Leases' bytes can repeat likewise, but they enter only the cross-ISP share, in both its terms.
+
+**Open.** A tracker that is dead, silent for 10 s or restarted cannot say what it had counted. A report is then counted, and the savings report states those bytes as an upper bound of the excess.
+It is a real duplicate only if that tracker had committed it and was scraped, and the acknowledgement was lost. The bound also has reports of viewers from before 0.5.0, and those older than a tracker's last 800,000.
 
 | Rejected | Why |
 |---|---|
@@ -23,5 +25,5 @@ The bound is loose: after a failover it has each viewer's next report, although 
 | The accepted sequence goes into the shard's log | A log record for each heartbeat, and it does not cover another shard |
 | A report stays with its first shard | That shard may be down for long, and it does not cover a new leader |
 
-**Tests.** `ViewingReportTest` has a new leader, a fallback shard, and 12 seeds of loss, elections and outages, in which the excess must lie between 0 and the bound. Without faults the bound must be 0.
-`SavingsReportTest` gets the warning from a restarted tracker.
+**Tests.** `ViewingReportTest` has a new leader, a fallback shard, and 12 seeds of loss, elections and outages, in which the distinct ids must add up to the exact bytes. `ReportDeduplicatorTest` has the trackers' part, and the expected failure.
+`operations/lost_acknowledgements_repeat_savings` uses real processes and two ISPs.

@@ -79,6 +79,34 @@ describe("the pages of `cluster up`", () => {
     await playTitle(test, "movie");
   });
 
+  it("report the bytes and the start of a page whose title is withdrawn", async (test) => {
+    const title = join(directory, "withdrawn");
+    await encodeTitle(title, { seconds: 40, kilobitsPerSecond: 400, seed: 2 });
+    await cluster.runCommand("publish", title, "--piece-bytes", "150000");
+    const player = await playTitle(test, "withdrawn");
+    await waitUntil("the whole title", () =>
+      player.$eval("video", (video) => video.buffered.end(0) > video.duration - 1),
+    );
+
+    await cluster.runCommand("policy", "withdraw-title", "withdrawn");
+
+    await waitForText(player, "#status", /withdrawn/);
+    const megabytes = /origins\s+([\d.]+) MB/.exec(await readText(player, "table"))[1];
+    let row;
+    await waitUntil(
+      `${megabytes} MB in the report`,
+      async () => {
+        const response = await fetch(`${statusUrl}v1/reports/savings?by=title`, {
+          headers: { Authorization: `Bearer ${credential}` },
+        });
+        row = (await response.json()).rows.find(({ name }) => name === "withdrawn");
+        return Math.abs(row?.server_bytes / 1e6 - megabytes) < 0.06;
+      },
+      () => JSON.stringify(row),
+    );
+    assert.deepEqual([row.startup_count, row.stall_count], [1, 0]);
+  });
+
   it("name an unknown title and a wrong credential", async (test) => {
     const player = await openPage(test, `${cluster.pageUrl}?title=absent`);
     await waitForText(player, "#status", /absent/);
