@@ -8,4 +8,4 @@ A model trying the pages withdrew a playing title, and the report had 76.0 of 84
 
 **Fix.** The tracker that refuses such an exchange counts its reports, through the [deduplication](../report-deduplication.md) that repeated reports use. The viewer takes the refusal as their acknowledgement.
 
-**Tests.** `SavingsReportTest`, `operations/withdrawal_loses_savings`, and the report's case in `web/test/pages.test.js`.
+**Tests.** The report's case in `web/test/pages.test.js` fails without the fix. `SavingsReportTest` covers the Java SDK, which lost no bytes in two tries before the fix either.

@@ -35,9 +35,6 @@ import picocli.CommandLine.Spec;
     subcommands = ClusterInitCommand.class)
 public final class ClusterCommand {
   private static final int SERVER_SLOT_COUNT = 100;
-  private static final String ENCODING_COMMAND =
-      "  mkdir -p %1$s && ffmpeg -nostdin -y -v error -f lavfi -i testsrc2=duration=120 -g 50"
-          + " -hls_playlist_type vod %1$s/index.m3u8%n";
   private static final int WEB_GATEWAY_COUNT = 2;
   private static final int MAX_SERVER_COUNT = 64;
 
@@ -172,11 +169,17 @@ public final class ClusterCommand {
             """,
             quoteForShell(environmentFile),
             quoteForShell(System.getProperty("sowatch.launcher", "sowatch")),
-            hasServers ? ENCODING_COMMAND.formatted(sampleDirectory) : "",
+            hasServers ? formatEncodingCommand(sampleDirectory) : "",
             hasServers ? sampleDirectory : "https://cdn.example.com/movie/master.m3u8",
             pageUrl,
             urls.getFirst().resolve("/"),
             cluster.getCredentialFile());
+  }
+
+  private static String formatEncodingCommand(String directory) {
+    return ("  mkdir -p %1$s && ffmpeg -nostdin -y -v error -f lavfi -i testsrc2=duration=120 -g 50"
+            + " -hls_playlist_type vod %1$s/index.m3u8%n")
+        .formatted(directory);
   }
 
   private static String formatExport(String name, Object value) {
