@@ -27,4 +27,4 @@ Each term stores the last revision before it. My first version ended a term just
 A tester's script sent one request id with every write, and each second write got 200 without an effect. Treating a new base as a new write would apply a careless retry twice, so such a request is refused.
 A claim now has a hash of the base, the method, the target and the body.
 
-A rollback of virtual machines together with their memory starts no term, and is not detected.
+A rollback of virtual machines together with their memory starts no term, so a base also has [a tag of the last admin write](bugs/memory-rollback.md).

@@ -1,12 +1,15 @@
-# emptied-shard: a shard whose three trackers return from a lost history is emptied
+# emptied-shard: a shard whose three trackers return from a lost history waits for an operator
 
-Status: open
+Status: fixed
 
-Found by a model [testing the founding](../testing-founding-and-upgrade.md). Each such tracker deletes its replicas, so the shard has no data and waits for `node recover`. `status` exits with 3 meanwhile.
+Found by a model [testing the founding](../testing-founding-and-upgrade.md). Each such tracker deletes its replicas, and a group with a discard marker is never created again. So the shard had no leader until `node recover`.
 
 **Why the holdings cannot be kept.** They belong to a history that the control group has lost, in which the same title ids may name other content. Sources report their holdings again.
 
-**Why it does not start by itself.** A group with a discard marker is never created again, because its members may have changed. The control leader could force it once every host of its layout reports an empty replica.
-But that layout has just been rolled back, so it may omit a running replica, and the result would be a second group. Only the operator knows all machines.
+**Fix.** The control leader forces the start once every member has reported for 15 s, each host with an empty replica, and no other member with any.
 
-**Test.** The expected failure `RecoveryTest.groupWhoseReplicasWereAllDiscardedStartsAgain`.
+**A wrong guess.** I had left that to the operator, because a rolled-back layout may omit a running replica. But on a member, that replica is reported, and a silent member prevents the start. On any other tracker it is of the lost history, and is deleted at its first contact with the control leader.
+
+**Cost.** A shard whose three replicas all fail their checksums also starts empty. Their files stay in `groups/ID.corrupt`.
+
+**Tests.** `AutomaticRecoveryTest.shardWhoseReplicasWereAllDiscardedStartsAgain` and `VoterPlannerTest.shardIsStartedAgainOnlyIfNoMemberCanHaveItsData`.

@@ -17,9 +17,13 @@ Found by a model testing on real processes. Two voters were rolled back to disks
 
 The leader later finds the fork, and the replica is rebuilt. That check had a gap: it compared only the last 64 entries, and missed a fork behind entries of other terms. It now goes back to where Raft would join the logs.
 
+**In `node recover`.** A forced recovery made every running host a member, and took the copy with the highest revision. It now discards a replica whose log contradicts that of a survivor which does not name it.
+`ControlRecovery.chooseSource` leaves out the copies of that history.
+
 **Cost.** A vote for a node outside the local members needs one more round trip, or 2 s once if a member is silent.
 
-**Tests.** `ForkedLogTest`, and `restore/returning_replica_keeps_lost_log.py` in both variants.
+**Tests.** `ForkedLogTest`, `restore/returning_replica_keeps_lost_log.py` and `restore/lost_history_wins_election.py`, each in both variants.
 
-**What remains open.** `node recover --accept-data-loss` makes every running host a member, and takes the copy with the highest revision. If one of the two rolled-back voters is then lost too, the third can still win.
-The losing side is saved in `diverged-ID` and named by `status`. A fix would have to leave that tracker out of both choices, and was not tried. `ForkedLogTest.valuesSinceARollbackOutlastAForcedRecovery` is the expected failure.
+**What remains open.** If one of the two rolled-back voters is then lost too, and no index since the fork has the same term on the other and the third, the third can still win a forced recovery.
+The voter's log then looks like an old disk with uncommitted entries, beside a third replica that has the acknowledged ones. That takes two lost disks instead of three, so the third is preferred.
+For the control group, the losing side is saved in `diverged-ID` and named by `status`. `ForkedLogTest.valuesOfOtherTermsSinceARollbackOutlastAForcedRecovery` is the expected failure.

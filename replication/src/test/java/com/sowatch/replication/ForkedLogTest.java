@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.replication.TestCluster.Node;
 import com.sowatch.replication.raft.RaftReplicas;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -69,6 +70,34 @@ class ForkedLogTest extends ClusterFixture {
   }
 
   @Test
+  void valuesSinceARollbackOutlastAForcedRecovery() throws Exception {
+    forkHistory(40, 10, false, 0);
+
+    recoverWithoutNode2();
+
+    assertThat(cluster.waitForLeader().state().getValues())
+        .isEqualTo(listValues(FIRST_KEPT_VALUE, 10));
+  }
+
+  /** Node 1's entries could as well be the uncommitted ones of an old disk. */
+  @Test
+  @ExpectedFailure("forked-log")
+  void valuesOfOtherTermsSinceARollbackOutlastAForcedRecovery() throws Exception {
+    backUpVoters(false);
+    commitValues(FIRST_LOST_VALUE, 40);
+    runElections(20, 3);
+    restoreVoters(40);
+    cluster.startNodes(1, 2);
+    runElections(4, 2);
+    commitValues(FIRST_KEPT_VALUE, 10);
+
+    recoverWithoutNode2();
+
+    assertThat(cluster.waitForLeader().state().getValues())
+        .isEqualTo(listValues(FIRST_KEPT_VALUE, 10));
+  }
+
+  @Test
   void voterBesideADeadOneDoesNotElectAReturningReplica() throws Exception {
     forkHistory(40, 10, false, 0);
     cluster.startNodes(3);
@@ -87,9 +116,7 @@ class ForkedLogTest extends ClusterFixture {
   @Test
   void forkIsFoundBehindEntriesOfOtherTerms() throws Exception {
     forkHistory(200, 10, false, 0);
-    for (int count = 0; count < 4; count++) {
-      cluster.moveLeadership(3 - cluster.waitForLeader().id());
-    }
+    runElections(4, 2);
     commitValues(FIRST_KEPT_VALUE, 300);
     cluster.startNodes(3);
 
@@ -127,6 +154,14 @@ class ForkedLogTest extends ClusterFixture {
 
   private void rollBackVoters(int lostCount, boolean isCompacted, int lostElectionCount)
       throws IOException {
+    backUpVoters(isCompacted);
+    runElections(lostElectionCount, 3);
+    commitValues(FIRST_LOST_VALUE, lostCount);
+    restoreVoters(lostCount);
+  }
+
+  /** Leaves all three nodes running as voters. */
+  private void backUpVoters(boolean isCompacted) throws IOException {
     if (isCompacted) {
       cluster.useFrequentSnapshots();
     }
@@ -141,10 +176,15 @@ class ForkedLogTest extends ClusterFixture {
     cluster.waitForLeader();
     cluster.startNodes(3);
     cluster.runOnLeader(leader -> leader.changeMembers(Set.of(1, 2, 3), WAIT_TIMEOUT));
-    for (int count = 0; count < lostElectionCount; count++) {
-      cluster.moveLeadership(cluster.waitForLeader().id() % 3 + 1);
+  }
+
+  private void runElections(int electionCount, int voterCount) {
+    for (int count = 0; count < electionCount; count++) {
+      cluster.moveLeadership(cluster.waitForLeader().id() % voterCount + 1);
     }
-    commitValues(FIRST_LOST_VALUE, lostCount);
+  }
+
+  private void restoreVoters(int lostCount) throws IOException {
     cluster.waitUntil(
         "node 3 has the lost values",
         () -> cluster.getNode(3).state().getValues().size() == lostCount);
@@ -152,6 +192,20 @@ class ForkedLogTest extends ClusterFixture {
 
     cluster.restoreDisk(1);
     cluster.restoreDisk(2);
+  }
+
+  private void recoverWithoutNode2() throws IOException {
+    cluster.stopNodes(1, 2);
+    cluster.startNodes(1, 3);
+    cluster.waitUntil(
+        "both survivors are reachable",
+        () ->
+            cluster
+                .getNode(1)
+                .replica()
+                .forceRecovery(Set.of(1, 3))
+                .handle((_, e) -> e == null)
+                .join());
   }
 
   private void addNode3() {

@@ -138,6 +138,27 @@ class OperationsTest extends ClusterFixture {
   }
 
   @Test
+  void groupWhoseReplicasWereAllDiscardedStartsOnlyByForce() throws Exception {
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(10);
+    for (int nodeId : TestCluster.FOUNDER_IDS) {
+      cluster.getNode(nodeId).host().removeGroup(TestCluster.GROUP_ID);
+    }
+    cluster.stopNodes(1, 2, 3);
+
+    cluster.startNodes(1, 2, 3);
+
+    cluster.assertNoLeaderIsElected();
+
+    Replica replica = cluster.getNode(1).replica();
+    cluster.waitUntil(
+        "all hosts are reachable",
+        () -> replica.forceRecovery(TestCluster.FOUNDER_IDS).handle((_, e) -> e == null).join());
+
+    assertThat(cluster.waitForLeader().state().getValues()).isEmpty();
+  }
+
+  @Test
   void groupIdCannotLeaveDataDirectory() throws Exception {
     ReplicationHost host = cluster.startNode(1, Set.of(1), new RecordingStateMachine()).host();
 

@@ -504,20 +504,6 @@ class RecoveryTest extends ClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("emptied-shard")
-  void groupWhoseReplicasWereAllDiscardedStartsAgain() throws Exception {
-    commitAndBackUpNode2();
-    for (int nodeId : TestCluster.FOUNDER_IDS) {
-      cluster.getNode(nodeId).host().removeGroup(TestCluster.GROUP_ID);
-    }
-    cluster.stopNodes(1, 2, 3);
-
-    cluster.startNodes(1, 2, 3);
-
-    assertEntryCommits();
-  }
-
-  @Test
   @ExpectedFailure("damaged-identity")
   void nodeStartsWithBothIdentityFilesDamaged() throws Exception {
     cluster.startNodes(1);

@@ -70,6 +70,34 @@ class AutomaticRecoveryTest {
   }
 
   @Test
+  void trackerRestartsAsAnotherDies() throws Exception {
+    cluster.getTracker(2).kill();
+    cluster.getTracker(3).kill();
+
+    cluster.getTracker(2).start();
+
+    cluster.waitForStatus(
+        s -> s.groups().stream().allMatch(group -> group.voterIds().equals(List.of(1, 2))));
+    registerTitle();
+    cluster.getTracker(3).start();
+  }
+
+  /** A tracker that returns from a lost history leaves these files. */
+  @Test
+  void shardWhoseReplicasWereAllDiscardedStartsAgain() throws Exception {
+    for (LocalTracker tracker : cluster.getTrackers()) {
+      tracker.kill();
+    }
+
+    for (LocalTracker tracker : cluster.getTrackers()) {
+      Path groups = tracker.getConfig().dataDirectory().resolve("replication/groups");
+      Files.move(groups.resolve("shard-1"), groups.resolve("shard-1.corrupt"));
+      Files.write(groups.resolve("shard-1.discarded"), new byte[0]);
+      tracker.start();
+    }
+  }
+
+  @Test
   void everyDiskIsFullForAWhile() throws Exception {
     for (LocalTracker tracker : cluster.getTrackers()) {
       limitFileSize(tracker, "0");

@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.storage.ReplicaStorage;
-import java.util.Collections;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -22,11 +20,13 @@ final class ForkDetector {
   /** Histories do not converge again, so the last entries of equal terms show any fork. */
   private static final int COMPARED_ENTRY_COUNT = 64;
 
+  private final int selfId;
   private final JraftNode node;
   private final ReplicaStorage storage;
   private final MemberClient members;
 
-  ForkDetector(JraftNode node, ReplicaStorage storage, MemberClient members) {
+  ForkDetector(int selfId, JraftNode node, ReplicaStorage storage, MemberClient members) {
+    this.selfId = selfId;
     this.node = node;
     this.storage = storage;
     this.members = members;
@@ -60,7 +60,11 @@ final class ForkDetector {
    */
   void checkReplica(int nodeId, long term) {
     LogDigest digest = members.fetchDigest(nodeId, storage.getLastLogIndex());
-    if (digest == null || !(isForked(digest, term) || hasForkedPrefix(nodeId, digest))) {
+    if (digest == null) {
+      return;
+    }
+    long lastCommonIndex = digest.entries().keySet().stream().max(Long::compare).orElse(0L);
+    if (!isForked(digest, term) && findContradiction(nodeId, selfId, lastCommonIndex) == null) {
       return;
     }
     if (isCurrentLeader(term)) {
@@ -69,47 +73,57 @@ final class ForkDetector {
     throw new ReplicationException("the log of node " + nodeId + " is of another history");
   }
 
+  /**
+   * Makes {@code nodeId} discard its replica, and returns true, if its log contradicts that of a
+   * survivor that does not name it as a member. Only such a survivor can have gone on after a
+   * rollback. Two replicas never discard each other.
+   */
+  boolean discardLostHistory(int nodeId, Map<Integer, MemberState> states) {
+    MemberState state = requireNonNull(states.get(nodeId));
+    for (Map.Entry<Integer, MemberState> each : states.entrySet()) {
+      Set<Integer> voterIds = each.getValue().memberIds();
+      if (voterIds.contains(each.getKey())
+          && !voterIds.contains(nodeId)
+          && state.memberIds().containsAll(voterIds)) {
+        long index = Math.min(state.lastLogId().getIndex(), each.getValue().lastLogId().getIndex());
+        LogDigest digest = findContradiction(nodeId, each.getKey(), index);
+        if (digest != null) {
+          members.discardReplica(nodeId, digest.incarnation());
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns entries of {@code nodeId} up to {@code maxIndex} that contradict those of {@code
+   * otherId}, or null. Raft keeps all up to the last entry whose term matches, so the comparison
+   * goes back until a whole digest is equal.
+   */
+  private @Nullable LogDigest findContradiction(int nodeId, int otherId, long maxIndex) {
+    for (long index = maxIndex; index > 0; index -= COMPARED_ENTRY_COUNT) {
+      LogDigest digest = members.fetchDigest(nodeId, index);
+      LogDigest other = members.fetchDigest(otherId, index);
+      if (digest == null || other == null) {
+        return null;
+      }
+      if (digest.contradicts(other)) {
+        return digest;
+      }
+      if (digest.agreesWith(other)) {
+        return null;
+      }
+    }
+    return null;
+  }
+
   /** Each condition is impossible in Raft, unless a later leader exists. */
   private boolean isForked(LogDigest digest, long term) {
     long ownTerm = node.getEntryTerm(digest.appliedIndex());
     return digest.lastEntryTerm() > term
         || digest.appliedIndex() > node.getLastLogId().getIndex()
         || (ownTerm != 0 && digest.appliedEntryTerm() != 0 && ownTerm != digest.appliedEntryTerm());
-  }
-
-  /**
-   * Raft keeps all up to the last entry whose term matches, so the entries that end there count.
-   */
-  private boolean hasForkedPrefix(int nodeId, LogDigest lastDigest) {
-    LogDigest digest = lastDigest;
-    while (digest != null && !digest.entries().isEmpty()) {
-      if (digest.entries().entrySet().stream()
-          .anyMatch(each -> hasOtherData(each.getKey(), each.getValue()))) {
-        return true;
-      }
-      long lastIndex = Collections.max(digest.entries().keySet());
-      long firstIndex = Collections.min(digest.entries().keySet());
-      if (hasEqualTerm(digest, lastIndex) || firstIndex <= node.getFirstLogIndex()) {
-        return false;
-      }
-      digest = members.fetchDigest(nodeId, findLastMatch(digest).orElse(firstIndex - 1));
-    }
-    return false;
-  }
-
-  private Optional<Long> findLastMatch(LogDigest digest) {
-    return digest.entries().keySet().stream()
-        .filter(index -> hasEqualTerm(digest, index))
-        .max(Long::compare);
-  }
-
-  private boolean hasEqualTerm(LogDigest digest, long index) {
-    return requireNonNull(digest.entries().get(index)).term() == node.getEntryTerm(index);
-  }
-
-  private boolean hasOtherData(long index, LogDigest.Entry entry) {
-    LogDigest.Entry own = readEntry(index);
-    return own != null && own.term() == entry.term() && own.checksum() != entry.checksum();
   }
 
   private boolean isCurrentLeader(long term) {

@@ -108,8 +108,11 @@ final class GroupOperations {
     if (!memberIds.contains(selfId)) {
       throw new ReplicationException("members " + memberIds + " must include node " + selfId);
     }
-    memberIds.forEach(members.queryStates(memberIds)::requireState);
-    memberIds.forEach(nodeId -> members.forceMembers(nodeId, memberIds));
+    MemberClient.Survey survey = members.queryStates(memberIds);
+    memberIds.forEach(survey::requireState);
+    Set<Integer> survivorIds = new TreeSet<>(memberIds);
+    survivorIds.removeIf(nodeId -> forks.discardLostHistory(nodeId, survey.states()));
+    survivorIds.forEach(nodeId -> members.forceMembers(nodeId, survivorIds));
   }
 
   static void checkStatus(Status status) {

@@ -33,6 +33,24 @@ record LogDigest(
     return digest;
   }
 
+  /** Returns whether one index has the same term but other data, which Raft never produces. */
+  boolean contradicts(LogDigest other) {
+    return entries.entrySet().stream()
+        .anyMatch(each -> {
+          Entry entry = other.entries.get(each.getKey());
+          return entry != null
+              && entry.term == each.getValue().term
+              && entry.checksum != each.getValue().checksum;
+        });
+  }
+
+  /** Returns whether the entries are equal at each index that both have. */
+  boolean agreesWith(LogDigest other) {
+    return entries.entrySet().stream()
+        .allMatch(each ->
+            other.entries.getOrDefault(each.getKey(), each.getValue()).equals(each.getValue()));
+  }
+
   byte[] encode() {
     ByteBuffer buffer =
         ByteBuffer.allocate((4 + 3 * entries.size()) * Long.BYTES)

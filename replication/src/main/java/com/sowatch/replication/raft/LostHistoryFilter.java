@@ -105,12 +105,7 @@ final class LostHistoryFilter {
           && memberDigest != null
           && digest.entries().containsKey(lastIndex)
           && memberDigest.entries().containsKey(lastIndex)
-          && digest.entries().entrySet().stream()
-              .allMatch(each ->
-                  memberDigest
-                      .entries()
-                      .getOrDefault(each.getKey(), each.getValue())
-                      .equals(each.getValue()));
+          && digest.agreesWith(memberDigest);
     } catch (ReplicationException _) {
       return false;
     }

@@ -110,7 +110,7 @@ public final class RaftReplica implements Replica {
     quarantine = new Quarantine(node, host.workers());
     snapshots = new Snapshots(host, node, storage.getSnapshots(), quarantine);
     rpcClient = new ReplicaRpcClient(host, gate, preVotes, backoff, snapshots, members);
-    forks = new ForkDetector(node, storage, members);
+    forks = new ForkDetector(selfId, node, storage, members);
     applier =
         new ApplyAdapter(host, node, stateMachine, snapshots, quarantine, this::checkFollowers);
     lostHistories = new LostHistoryFilter(selfId, node, members, host.workers());

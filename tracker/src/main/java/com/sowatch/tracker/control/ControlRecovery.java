@@ -10,8 +10,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,50 @@ final class ControlRecovery {
   }
 
   /**
+   * Returns the node with the copy from which a forced recovery starts. If a voter's copy diverges
+   * from that of a host which the voter does not name, the voters were rolled back and have gone
+   * on. Every copy that diverges from theirs is then of the lost history, however recent.
+   */
+  static int chooseSource(ClusterView view, NodeRpc rpc) throws InterruptedException {
+    Placement group = view.layout().getGroup(Layout.CONTROL_GROUP_ID);
+    Map<Integer, NodeReport> reports = new TreeMap<>(view.reports());
+    for (NodeReport voter : view.reports().values()) {
+      ReplicaStatus replica = voter.findReplica(group);
+      if (replica == null || !replica.memberIds().contains(voter.node().id())) {
+        continue;
+      }
+      Set<Integer> divergedIds = new HashSet<>();
+      for (NodeReport other : view.reports().values()) {
+        if (!replica.memberIds().contains(other.node().id()) && haveDiverged(voter, other, rpc)) {
+          divergedIds.add(other.node().id());
+        }
+      }
+      if (divergedIds.stream()
+          .map(nodeId -> view.findReplica(nodeId, group))
+          .anyMatch(other -> other != null && other.memberIds().containsAll(replica.memberIds()))) {
+        reports.keySet().removeAll(divergedIds);
+        break;
+      }
+    }
+    return findMostRecent(reports).node().id();
+  }
+
+  private static boolean haveDiverged(NodeReport first, NodeReport second, NodeRpc rpc)
+      throws InterruptedException {
+    TermHistory firstHistory = fetchHistory(first, second.controlRevision(), rpc);
+    TermHistory secondHistory = fetchHistory(second, first.controlRevision(), rpc);
+    return firstHistory != null
+        && secondHistory != null
+        && firstHistory.divergesFrom(secondHistory);
+  }
+
+  private static @Nullable TermHistory fetchHistory(
+      NodeReport report, long oldestRevision, NodeRpc rpc) throws InterruptedException {
+    var request = new ControlServer.FetchRequest(oldestRevision, false);
+    return rpc.callNode(report.node().id(), ControlServer.BULK_FETCH, request).history();
+  }
+
+  /**
    * Lets a new leader accept writes. A copy that is ahead of it proves that the group lost some.
    */
   synchronized void openLeadership(Map<Integer, NodeReport> reports)
@@ -64,7 +111,11 @@ final class ControlRecovery {
     NodeReport source = findMostRecent(reports);
     boolean continuesCopy = false;
     if (source.controlRevision() > copy.getRevision()) {
+      ControlTable prepared = copy;
       copy = fetchCopy(rpc, source.node().id());
+      if (recoveryId != null && TermOpening.hasDiverged(prepared, copy)) {
+        copy = prepared; // The recovery has chosen between the two histories.
+      }
       String layoutText = copy.getEntry(ControlPlane.LAYOUT_KEY).value();
       if (recoveryId == null && table.getRevision() == 0 && layoutText != null) {
         Layout layout = Json.MAPPER.readValue(layoutText, Layout.class);

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,6 +129,18 @@ final class ControlTable {
       charCount += entry.countChars();
     }
     return new Page(entries, revision, revision);
+  }
+
+  /** Returns the latest entry up to {@code maxRevision} that {@code filter} accepts. */
+  synchronized Optional<Entry> findLastEntry(long maxRevision, Predicate<Entry> filter) {
+    // A stream would first count the view's entries.
+    for (Entry entry :
+        entriesByRevision.headSet(new Entry("", null, maxRevision + 1), false).descendingSet()) {
+      if (filter.test(entry)) {
+        return Optional.of(entry);
+      }
+    }
+    return Optional.empty();
   }
 
   Page readAll() {

@@ -98,6 +98,7 @@ final class Controller implements AutoCloseable {
     leaderHints = view.findShardLeaderIds();
     nextPollMs = nowMs + POLL_INTERVAL_MS;
     OtherFounding.recordContacts(store, view);
+    WriteBases.enableTags(store, view);
     advanceAddition(view, nowMs);
     // Until servers have registered, added shards must get no partition.
     ShardAddition addition = view.layout().addition();
@@ -133,6 +134,7 @@ final class Controller implements AutoCloseable {
     voterPlanner
         .planForcedStarts(view, nowMs)
         .forEach((group, ids) -> forceStart(view, group, ids));
+    voterPlanner.planEmptyStarts(view, nowMs).forEach((group, ids) -> forceStart(view, group, ids));
     view.layout().groups().stream()
         .filter(group -> ReplicaPlanner.isChangeDue(view, group))
         .forEach(group -> changeMembers(view, group));

@@ -224,7 +224,7 @@ public final class Operations {
                 .formatted(nodeId));
       }
     }
-    int sourceId = ControlRecovery.findMostRecent(view.reports()).node().id();
+    int sourceId = ControlRecovery.chooseSource(view, control.getRpc());
     var preparation = new ControlRecovery.Preparation(UUID.randomUUID().toString(), sourceId);
     for (int nodeId : survivorIds) {
       control.getRpc().callNode(nodeId, ControlRecovery.PREPARE, preparation);

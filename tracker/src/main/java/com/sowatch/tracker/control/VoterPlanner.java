@@ -24,6 +24,7 @@ final class VoterPlanner {
 
   private final long timeoutMs;
   private Map<ReplicaKey, Long> downSinceMs = Map.of();
+  private final Map<Placement, Long> emptySinceMs = new HashMap<>();
 
   VoterPlanner(Duration replacementTimeout) {
     timeoutMs = Math.min(FENCING_TIMEOUT.toMillis(), replacementTimeout.toMillis());
@@ -81,6 +82,39 @@ final class VoterPlanner {
       }
     }
     return starts;
+  }
+
+  /**
+   * Returns the hosts of each shard of which no tracker has any data, as after all three returned
+   * from a lost history. Such a group is not created again by itself, and a forced start loses
+   * nothing. Call with every view.
+   */
+  Map<Placement, List<Integer>> planEmptyStarts(ClusterView view, long nowMs) {
+    List<Placement> groups =
+        view.layout().getShards().stream().filter(group -> isEmptied(view, group)).toList();
+    emptySinceMs.keySet().retainAll(groups);
+    Map<Placement, List<Integer>> starts = new LinkedHashMap<>();
+    for (Placement group : groups) {
+      if (nowMs - emptySinceMs.computeIfAbsent(group, _ -> nowMs) >= timeoutMs) {
+        starts.put(group, group.getHostIds());
+      }
+    }
+    return starts;
+  }
+
+  /** A silent member may run a replica that a rolled-back layout does not name. */
+  private static boolean isEmptied(ClusterView view, Placement group) {
+    List<Integer> hostIds = group.getHostIds();
+    return hostIds.size() >= MIN_VOTER_COUNT
+        && view.layout().getMemberIds().containsAll(hostIds)
+        && view.reports().keySet().containsAll(view.layout().getMemberIds())
+        && view.reports().keySet().stream()
+            .allMatch(nodeId -> {
+              ReplicaStatus replica = view.findReplica(nodeId, group);
+              return replica == null
+                  ? !hostIds.contains(nodeId)
+                  : replica.role() == ReplicaStatus.Role.RECOVERING && replica.lastLogIndex() == 0;
+            });
   }
 
   private void recordView(ClusterView view, long nowMs) {

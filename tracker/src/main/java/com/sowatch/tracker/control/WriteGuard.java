@@ -42,6 +42,9 @@ public final class WriteGuard {
    */
   private record Claim(String requestId, long previousRevision, @Nullable Long fingerprint) {}
 
+  /** {@code requestId} is null if the claim was evicted, or if {@code revision} is 0 for none. */
+  record PastWrite(long revision, @Nullable String requestId) {}
+
   private WriteGuard(
       String requestId, long baseRevision, String description, LongSupplier bodyChecksum) {
     this.requestId = requestId;
@@ -58,7 +61,7 @@ public final class WriteGuard {
   /** Returns the number that a client sends as its base, after waiting as a write does. */
   public static long readBase(ControlStore store) throws InterruptedException {
     store.readLatestRevision();
-    return TermHistory.fromTable(store.getCopy()).getPosition();
+    return WriteBases.createBase(store.getCopy());
   }
 
   /** Returns the guard of {@code call}; status 428 if it lacks a header. */
@@ -77,10 +80,10 @@ public final class WriteGuard {
   public static WriteGuard fromMembershipCall(HttpCall call, ControlStore store)
       throws HttpError, InterruptedException {
     WriteHeaders headers = WriteHeaders.fromCall(call, BASE_PATH);
-    Long revision = TermHistory.fromTable(store.getCopy()).findRevision(headers.base());
+    Long revision = WriteBases.findRevision(store.getCopy(), headers.base());
     if (revision == null) {
       store.readLatestRevision();
-      revision = TermHistory.fromTable(store.getCopy()).findRevision(headers.base());
+      revision = WriteBases.findRevision(store.getCopy(), headers.base());
     }
     if (revision == null) {
       throw new HttpError(
@@ -91,6 +94,23 @@ public final class WriteGuard {
     }
     String description = headers.base() + " " + call.getMethod() + " " + call.getRequestTarget();
     return new WriteGuard(headers.requestId(), revision, description, call::getBodyChecksum);
+  }
+
+  /** Returns whether {@code entry} is the key of a subject. That of a category is empty. */
+  static boolean hasClaims(ControlTable.Entry entry) {
+    return entry.key().startsWith(KEY_PREFIX) && entry.value() != null && !entry.value().isEmpty();
+  }
+
+  /** Returns a subject's last write up to {@code maxRevision}, or a later one that was evicted. */
+  static PastWrite findLastWrite(ControlTable.Entry entry, long maxRevision) {
+    long revision = entry.revision();
+    for (Claim claim : parseClaims(entry.value())) {
+      if (revision <= maxRevision) {
+        return new PastWrite(revision, claim.requestId);
+      }
+      revision = claim.previousRevision;
+    }
+    return new PastWrite(revision, null);
   }
 
   public String getRequestId() {

@@ -26,6 +26,7 @@ abstract class ModelCluster {
   final Map<Integer, Long> mapVersions = new HashMap<>();
   final Map<Integer, CopyPlan> completedCopyPlans = new HashMap<>();
   final Map<String, Long> terms = new HashMap<>();
+  final Map<Integer, Long> lastLogIndexes = new HashMap<>();
   long downloadOffset;
   final TransferPacer pacer = new TransferPacer();
   final Map<Integer, String> zones = new HashMap<>();
@@ -171,7 +172,7 @@ abstract class ModelCluster {
         terms.getOrDefault(group.groupId(), 1L),
         leaderId,
         memberIds,
-        0,
+        lastLogIndexes.getOrDefault(nodeId, 0L),
         0,
         downloadOffset,
         "");

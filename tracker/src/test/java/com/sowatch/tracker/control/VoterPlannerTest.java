@@ -89,6 +89,30 @@ class VoterPlannerTest extends ModelCluster {
     assertThat(planner.planForcedStarts(new ClusterView(announced, reports), TIMEOUT_MS)).isEmpty();
   }
 
+  @Test
+  void shardIsStartedAgainOnlyIfNoMemberCanHaveItsData() {
+    foundCluster(4, 1);
+    Placement shard = layout.getShards().getFirst();
+    shard.getHostIds().forEach(nodeId -> recoveringGroupIds.put(nodeId, shard.groupId()));
+    assertThat(planner.planEmptyStarts(createView(), 0)).isEmpty();
+    assertThat(planner.planEmptyStarts(createView(), TIMEOUT_MS - 1)).isEmpty();
+    assertThat(planner.planEmptyStarts(createView(), TIMEOUT_MS))
+        .isEqualTo(Map.of(shard, shard.getHostIds()));
+
+    for (int nodeId : layout.getMemberIds()) {
+      SortedMap<Integer, NodeReport> reports = new TreeMap<>(createView().reports());
+      reports.remove(nodeId);
+      assertNoEmptyStart(new ClusterView(layout, reports));
+    }
+    lastLogIndexes.put(shard.getHostIds().getLast(), 1L);
+    assertNoEmptyStart(createView());
+  }
+
+  private void assertNoEmptyStart(ClusterView view) {
+    assertThat(planner.planEmptyStarts(view, 2 * TIMEOUT_MS)).isEmpty();
+    assertThat(planner.planEmptyStarts(view, 4 * TIMEOUT_MS)).isEmpty();
+  }
+
   private Map<Placement, List<Integer>> runPlanner(long nowMs) {
     Map<Placement, List<Integer>> changes = planner.planVoters(createView(), nowMs);
     changes.forEach((group, ids) -> voterIds.put(group.groupId(), ids));
