@@ -28,5 +28,5 @@ RFC 2104 gives 80 bits as the least length of a truncated HMAC. Two titles under
 **Limits.**
 
 - A peer of dc6fd203 ignores the tag. A tracker that has other content under the id still refuses the list.
-- A peer that has cached other content under an id is listed for it, and answers 403.
+- A peer that has cached other content under an id [can be listed](bugs/reused-id-holdings.md) for it, and answers 403.
 - The exchange form of a pass hides the tag, and earlier viewers derive that form themselves. A tracker resolves it with its catalogue's tag, so over HTTPS a title that the trackers lack plays only from servers.

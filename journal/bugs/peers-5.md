@@ -24,4 +24,4 @@ A stale account service's 410 has no version, so only a server that a current tr
 **What no design can fix.** Suppose that no party within the viewer's reach has seen the undo. Everything that the viewer observes is then the same as in a run without the undo, in which it must stop within 60 s, because it reaches a tracker. So it must stop in both.
 The same holds for opening a title through an account service that has not seen the undo: the viewer has neither a pass nor a server's address.
 
-**Tests.** `ViewerAccessTest.onlyAServerWithALaterUndoOverrulesAStaleTracker` and `onlyACurrentServerOverrulesOnlyAStaleAccountService`. The cases in which playback must go on fail without the probe.
+**Tests.** `ViewerAccessTest.onlyAServerWithALaterUndoOverrulesAStaleTracker` and `onlyACurrentServerOverrulesOnlyAStaleAccountService`. The cases in which playback must go on fail without the probe. `RevocationLimitsTest.titleOpensAfterAnUndoThatNobodyWithinReachHasSeen` is the expected failure.

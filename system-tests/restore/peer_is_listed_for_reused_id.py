@@ -1,7 +1,7 @@
 """reused-id-holdings: a peer must not be listed for content that it lacks.
 
 A viewer has cached a title, and keeps running. All trackers lose their disks, a cluster is founded
-with the same keys, and another title gets that id. With --control, no disk is lost.
+with the same keys, and another title is published. With --control, no disk is lost.
 """
 
 from harness.script import IS_CONTROL, run_test

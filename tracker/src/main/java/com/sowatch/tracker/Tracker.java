@@ -174,7 +174,8 @@ public final class Tracker implements AutoCloseable {
                 admin.tls(),
                 new AdminAuthenticator(keys::getKeyRing, admin.altoClientTrustFile())));
     startTitleRoutes(new TitleRoutes(plane, dataPlane, maps::getTopology), http);
-    var maintenance = new CatalogueMaintenance(plane.getStore(), isRestart);
+    var maintenance =
+        new CatalogueMaintenance(plane.getStore(), isRestart, dataPlane::getMaxUnknownTitleId);
     addPart(
             new RepeatingTask(
                 "catalogue", CatalogueMaintenance.STEP_INTERVAL, maintenance::runStep))

@@ -9,6 +9,7 @@ import com.sowatch.client.Viewer;
 import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.server.ContentServer;
 import com.sowatch.server.account.AccountService;
 import com.sowatch.source.runtime.CloseStack;
 import java.io.IOException;
@@ -28,11 +29,13 @@ final class LoginFixture implements AutoCloseable {
   final IdentityProvider provider = resources.push(new IdentityProvider());
   final SingleTracker single;
   private final Endpoint accountAddress = resources.push(PortBlock.reserve()).getAddress(0);
+  private ContentServer server;
   AccountService service;
 
   LoginFixture(Path directory) throws Exception {
     single = resources.push(new SingleTracker(directory, false));
-    resources.push(new SingleTrackerRoles(single).startServer());
+    server = new SingleTrackerRoles(single).startServer();
+    resources.<AutoCloseable>push(this::stopServer);
     resources.<AutoCloseable>push(this::stopAccountService);
     startAccountService();
     for (String name : List.of("film", "series/1")) {
@@ -52,6 +55,13 @@ final class LoginFixture implements AutoCloseable {
             .startAccountService(
                 provider.formatConfig() + "grants_copies: true\nincludes_descriptors: true\n",
                 Map.of("SOWATCH_ACCOUNT_LISTEN_ADDRESS", accountAddress.toString()));
+  }
+
+  void stopServer() throws IOException {
+    if (server != null) {
+      server.close();
+      server = null;
+    }
   }
 
   void stopAccountService() {

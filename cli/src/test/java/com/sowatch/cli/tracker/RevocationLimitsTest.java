@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sowatch.admin.RevocationStatus;
 import com.sowatch.client.HttpAccountClient;
+import com.sowatch.client.TitleWithdrawnException;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.RevokedSubjects;
 import com.sowatch.testing.ExpectedFailure;
@@ -87,6 +88,25 @@ class RevocationLimitsTest {
         assertThat(http.send(request.build(), BodyHandlers.discarding()).statusCode())
             .isEqualTo(410);
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure("peers-5")
+  void titleOpensAfterAnUndoThatNobodyWithinReachHasSeen() throws Exception {
+    try (var fixture = new LoginFixture(directory)) {
+      fixture.single.runner.runCommand("policy", "withdraw-title", "film", "--wait=90");
+      fixture.stopAccountService();
+      fixture.stopServer();
+      fixture.single.runner.runCommand("policy", "withdraw-title", "film", "--undo");
+      fixture.single.stopTracker();
+      fixture.startAccountService();
+      HttpAccountClient client = fixture.createClient(fixture.provider.issueToken("alice"));
+      Credential credential = client.fetchCredential(null).credential();
+
+      Throwable failure = catchThrowable(() -> client.fetchDescriptor("film", credential));
+
+      assertThat(failure instanceof TitleWithdrawnException).isFalse();
     }
   }
 

@@ -52,6 +52,16 @@ public final class PassSigner {
     return tag;
   }
 
+  /** Returns whether a key has signed {@code pass}, whatever its title and expiry. */
+  public boolean isAuthentic(AccessPass pass) {
+    try {
+      verifyMac(pass);
+      return true;
+    } catch (RejectedException e) {
+      return false;
+    }
+  }
+
   /** Returns whether {@code pass} claims {@code tag}, or is an authentic id pass. */
   public boolean mayOpenContent(AccessPass pass, ContentTag tag) {
     try {

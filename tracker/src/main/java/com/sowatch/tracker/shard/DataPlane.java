@@ -197,6 +197,11 @@ public final class DataPlane implements AutoCloseable {
     node.contentTags = tagsByTitleId;
   }
 
+  /** Returns the highest title id of an authentic pass that the catalogue lacked, or -1. */
+  public int getMaxUnknownTitleId() {
+    return node.maxUnknownTitleId.get();
+  }
+
   /** Every exchange of these subjects' viewers is refused. Servers can query {@code states}. */
   public void setRevokedSubjects(RevokedSubjects subjects, TitleStateLog states, long version) {
     node.revocationVersion = version;

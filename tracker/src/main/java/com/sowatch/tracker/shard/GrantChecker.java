@@ -1,6 +1,7 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Role;
@@ -43,6 +44,9 @@ final class GrantChecker {
     AccessPass pass = request.getAccessPass();
     // An id that this catalogue lacks is served, since its sources compare the ticket's tag.
     ContentTag registeredTag = pass == null ? null : node.contentTags.get(pass.titleId());
+    if (pass != null && registeredTag == null && pass.titleId() > node.maxUnknownTitleId.get()) {
+      recordUnknownTitle(pass, node);
+    }
     if (pass != null && registeredTag != null && !signer.mayOpenContent(pass, registeredTag)) {
       return NOT_GRANTED;
     }
@@ -68,6 +72,13 @@ final class GrantChecker {
       return null;
     } catch (RejectedException _) {
       return NOT_GRANTED;
+    }
+  }
+
+  /** An expired pass also proves that its id was assigned. */
+  private void recordUnknownTitle(AccessPass pass, NodeState node) {
+    if (pass.titleId() <= Limits.MAX_TITLE_ID && signer.isAuthentic(pass)) {
+      node.maxUnknownTitleId.accumulateAndGet(pass.titleId(), Math::max);
     }
   }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ final class NodeState {
   final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   final List<ServingThread> threads = new CopyOnWriteArrayList<>();
   final ThreadPolicy threadPolicy;
+
+  /** The highest title id of an authentic pass that the catalogue lacked, or -1. */
+  final AtomicInteger maxUnknownTitleId = new AtomicInteger(-1);
+
   volatile KeyRing keyRing;
 
   /** It gets only possible duplicates, from any serving thread. */
