@@ -399,13 +399,24 @@ class DivergedCatalogueTest {
                 .isInstanceOf(TitleWithdrawnException.class));
   }
 
-  /** Founds an empty cluster, and registers "episode" as title 0. */
+  /**
+   * Founds an empty cluster, and registers "episode" as title 0. No viewer reaches it until then,
+   * since a pass would reserve that id.
+   */
   private CatalogueEntry reuseFirstId() throws IOException {
     single.emptyDisk();
-    single.foundCluster();
-    var episode = single.client.registerTitle(ControlFailureTest.createRegistration("episode"));
-    assertThat(episode.title().id()).isZero();
-    return episode;
+    single.stopTracker();
+    try (var ports = PortBlock.reserve()) {
+      single.startTracker(
+          Map.of("SOWATCH_TRACKER_DATAGRAM_ADDRESS", ports.getAddress(0).toString()));
+      single.foundCluster();
+      var episode = single.client.registerTitle(ControlFailureTest.createRegistration("episode"));
+      assertThat(episode.title().id()).isZero();
+      single.stopTracker();
+      single.startTracker();
+      single.waitUntilReady();
+      return episode;
+    }
   }
 
   private void storeServersCopy() throws IOException {

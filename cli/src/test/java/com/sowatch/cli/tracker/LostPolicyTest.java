@@ -3,6 +3,7 @@ package com.sowatch.cli.tracker;
 import static com.sowatch.cli.tracker.LostVersionsTest.pollCatalogue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.LostWrite;
 import com.sowatch.admin.LostWrite.Kind;
@@ -11,13 +12,16 @@ import com.sowatch.admin.PolicyWrite;
 import com.sowatch.core.PeerPolicy;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.launcher.Directories;
+import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,6 +145,26 @@ class LostPolicyTest {
     pollCatalogue(single, "server-3", "late-copy.gz");
 
     assertThat(fetchPolicy().peers()).isEqualTo(new PeerPolicy(true, 50));
+  }
+
+  @Test
+  void moreWritesThanOnePageAreImported() throws Exception {
+    int writeCount = 1_050;
+    for (int id = 1; id <= writeCount; id++) {
+      String path = "/v1/policy/excluded-sources/" + id + "?force=true";
+      single.client.sendJson("PUT", path, Map.of(), ShardPolicy.class);
+    }
+    pollCatalogue(single);
+    single.restoreBackup(backup);
+    try (var follower =
+        new CatalogueFollower(single.client, "server-1", directory.resolve("copy.gz"))) {
+      follower.startPolling(Duration.ZERO);
+      await().atMost(Duration.ofSeconds(60)).until(() -> fetchLostWrites().size() == writeCount);
+    }
+
+    runPolicyCommands("import");
+
+    assertThat(fetchPolicy().excludedSourceIds()).hasSize(writeCount);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** A cluster of one tracker in this process, set up with the commands that an operator uses. */
 final class SingleTracker implements AutoCloseable {
@@ -132,6 +133,17 @@ final class SingleTracker implements AutoCloseable {
 
   void startTracker() throws IOException {
     tracker = Tracker.start(config);
+  }
+
+  /** Starts it with {@code variables}, which override its configuration as the environment does. */
+  void startTracker(Map<String, String> variables) throws IOException {
+    tracker =
+        Tracker.start(
+            ConfigLoader.loadConfig(
+                directory.resolve("tracker.yaml"),
+                TrackerConfig.ROLE,
+                TrackerConfig.class,
+                variables));
   }
 
   void stopTracker() {

@@ -3,7 +3,6 @@ package com.sowatch.cli.tracker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.admin.TitleRegistration;
-import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
@@ -13,8 +12,6 @@ import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.wire.ExchangeJson;
-import com.sowatch.tracker.Tracker;
-import com.sowatch.tracker.TrackerConfig;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -42,13 +39,8 @@ class UsedTitleIdTest {
         var ports = PortBlock.reserve();
         var http = HttpClient.newHttpClient()) {
       single.stopTracker();
-      single.tracker =
-          Tracker.start(
-              ConfigLoader.loadConfig(
-                  directory.resolve("tracker.yaml"),
-                  TrackerConfig.ROLE,
-                  TrackerConfig.class,
-                  Map.of("SOWATCH_TRACKER_EXCHANGE_ADDRESS", ports.getAddress(0).toString())));
+      single.startTracker(
+          Map.of("SOWATCH_TRACKER_EXCHANGE_ADDRESS", ports.getAddress(0).toString()));
       single.waitUntilReady();
       KeyRing keyRing = KeyRing.parse(Files.readString(single.getKeyFile()));
       Instant expiry = Instant.now().plusSeconds(600);

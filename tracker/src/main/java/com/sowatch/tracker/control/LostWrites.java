@@ -174,13 +174,8 @@ public final class LostWrites {
         origin == Kind.LOST && PolicyLog.isWrittenSinceStart(draft, subject)
             ? Kind.CONFLICT
             : origin;
-    boolean isPolicy = PolicyLever.findLever(subject) != null;
-    String value = isPolicy ? edit.getValue(subject) : "false";
     LostSubject lost =
-        changed.getOrDefault(subject, parseSubject(draft.getValue(KEY_PREFIX + subject)));
-    if (lost == null || !(lost.isPending() || changed.containsKey(subject))) {
-      lost = new LostSubject(subject, value, lost == null ? List.of() : lost.reports());
-    }
+        changed.containsKey(subject) ? changed.get(subject) : readSubject(draft, edit, subject);
     Report report = lost.findCoveringReport(write, kind);
     if (report == null) {
       report = new Report(write, kind, !write.value().equals(lost.ownValue()));
@@ -193,7 +188,8 @@ public final class LostWrites {
       ControlStore.Draft draft, WriteGuard guard, List<LostSubject> batch, boolean isImport) {
     var edit = new PolicyEdit(draft);
     List<PolicyWrite> imported = new ArrayList<>();
-    for (LostSubject lost : batch) {
+    for (LostSubject selected : batch) {
+      LostSubject lost = readSubject(draft, edit, selected.subject());
       long revision = draft.getEntry(KEY_PREFIX + lost.subject()).revision();
       guard.checkData(draft, "the lost writes", revision);
       PolicyWrite write = isImport ? lost.findImportableWrite() : null;
@@ -205,6 +201,16 @@ public final class LostWrites {
     }
     PolicyLog.importWrites(draft, imported);
     edit.writePolicy();
+  }
+
+  /** A map's new names and a tracker of release 0.4.0 change the policy without a record. */
+  private static LostSubject readSubject(
+      ControlStore.Draft draft, PolicyEdit edit, String subject) {
+    String value = PolicyLever.findLever(subject) == null ? "false" : edit.getValue(subject);
+    LostSubject stored = parseSubject(draft.getValue(KEY_PREFIX + subject));
+    return stored != null && stored.computeEffectiveValue().equals(value)
+        ? stored
+        : new LostSubject(subject, value, stored == null ? List.of() : stored.reports());
   }
 
   private static void putSubject(ControlStore.Draft draft, PolicyEdit edit, LostSubject lost) {
