@@ -36,7 +36,6 @@ A combined request on the descriptor's path would evade a login on `/v1/credenti
 
 ## What is left
 Below 200 joins a second for a title, each asks a tracker for the nearest servers, which is about 40% of the remaining time. Avoiding that needs the network map in the account service.
-The crowd was not repeated on many machines, so its p99.9 is unknown.
 
 ## Measured again
 Real processes on two cores of a busy machine, with the clients, a tracker and a server on the same two.
@@ -50,4 +49,18 @@ Real processes on two cores of a busy machine, with the clients, a tracker and a
 Against the 9.8 ms of the earlier client with two connections, the share is 47%. The crowd's times show two saturated cores, and say nothing about 200,000 joins, which were not run.
 
 ## Question for separate machines
-What is the p99.9 of 200,000 whole joins in 60 s, from the account service to the first verified piece, and what keeps it above 4 s, also when a tracker dies meanwhile? They move 6.7 GB a second through TLS, and their clients alone need about 70 cores, so one machine cannot tell. Six machines test the scripts first.
+What is the p99.9 of 200,000 whole joins in 60 s, from the account service to the first verified piece, and what keeps it above 4 s, also when a tracker dies meanwhile? They move 6.7 GB a second through TLS, and their clients alone need about 70 cores, so one machine cannot tell. Eight machines test the scripts first.
+
+## 200,000 joins
+c3863603 ran on six trackers of 4 vCPUs in three zones, with 12 shards and no other viewers. Each of 50 machines of 6 vCPUs had its own PID, and ran `tools/benchmark-crowd` with 4,000 joins, an account service and a server. All were real processes, with TLS and a public catalogue.
+A piece therefore crossed only loopback, and an exchange a tunnel with a round trip of about 2 ms. The clients upload nothing, and ignore `join_delay_ms`. Each run joined a new title of 20 pieces, which was not split beforehand. The runs took 50 core-hours.
+
+| One run each; no join failed | p50 | p99 | p99.9 | Slowest | Over 4 s |
+|---|---|---|---|---|---|
+| No fault; 48 account services and servers had just started | 0.12 s | 0.38 s | 0.66 s | 1.8 s | 0 |
+| A zone's two trackers hang from second 20 | 0.10 | 0.69 | 1.9 | 4.1 | 2 |
+| The zone of the control leader hangs from second 1, before the split | 0.12 | 0.73 | 1.6 | 2.8 | 0 |
+
+In the first run, the clients used 50 cores, the account services 21, the servers 22, and the trackers' machines 6.6. The title had 12 partitions after 12 s. The slowest joins of the first two runs were all on one machine each, and the most steal on any was 34%.
+
+The earlier p99.9 of 15 s came from machines on which an account service and a server shared 2 vCPUs. These had more, so the gain is not all the product's. A real path adds about eight round trips and the transfer of 2 MB.

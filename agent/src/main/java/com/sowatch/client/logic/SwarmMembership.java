@@ -215,7 +215,7 @@ final class SwarmMembership {
   void applyAdvice(CacheAdvice advice, long nowMs) {
     advice.retentionValues().forEach(inventory::blendRetentionValue);
     if (advice.titleMove() != null) {
-      moveCachedTitle(advice.titleMove(), nowMs);
+      moveTitle(advice.titleMove(), nowMs);
     }
     TrackerLink link = advice.wakeShardId() == null ? null : client.findLink(advice.wakeShardId());
     if (link != null) {
@@ -225,14 +225,19 @@ final class SwarmMembership {
     }
   }
 
-  /** The watched title moves by redirects instead. */
-  private void moveCachedTitle(TitleMove move, long nowMs) {
+  private void moveTitle(TitleMove move, long nowMs) {
     TrackerLink former = findLinkWithTitle(move.titleId());
     TrackerDirectory directory = client.getDirectory();
     if (former == null
-        || move.titleId() == titleId
         || move.shardId() == former.getShardId()
         || move.shardId() >= directory.getShardCount()) {
+      return;
+    }
+    if (move.titleId() == titleId) {
+      // Without a demand, a viewer gets no redirect. While two links have its title, it has moved.
+      if (draining == null && !isInFallback()) {
+        followRedirect(directory.getRoute(move.shardId()), nowMs);
+      }
       return;
     }
     former.putHolding(move.titleId(), RangeSet.EMPTY);

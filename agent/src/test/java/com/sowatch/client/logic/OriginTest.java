@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Track;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,39 @@ class OriginTest {
 
     assertThat(later.containsPiece(TITLE.id(), 29)).isTrue();
     assertThat(later.latePieceCount).isZero();
+  }
+
+  @Test
+  void viewerOnAnOriginMovesWithASplit() {
+    cluster.moveTitle(TITLE, 1);
+    cluster.runFor(30_000);
+    TestViewer later = cluster.addViewer(0);
+
+    later.play(TITLE, 0);
+    cluster.runFor(60_000);
+
+    ClusterFixture.assertAssignedSource(later.acceptedTransfers.subList(1, 15), viewer);
+    assertThat(viewer.latePieceCount).isZero();
+  }
+
+  @Test
+  void viewerOnAnOriginWakesADormantPeer() {
+    Title cachedTitle =
+        IntStream.iterate(2, id -> id + 1)
+            .mapToObj(id -> ClusterFixture.createTitle(id, 4_000))
+            .filter(title -> !cluster.getShard(title, 0).equals(cluster.getShard(TITLE, 0)))
+            .findFirst()
+            .orElseThrow();
+    TestViewer peer = cluster.addViewer(2);
+    peer.inventory.addPieces(cachedTitle.id(), 0, 200);
+    peer.play(TITLE, 500);
+    cluster.runFor(45_000);
+    TestViewer later = cluster.addViewer(0);
+
+    later.play(cachedTitle, 0);
+    cluster.runFor(60_000);
+
+    ClusterFixture.assertAssignedSource(later.acceptedTransfers.subList(6, 15), peer);
   }
 
   @Test

@@ -22,6 +22,37 @@ class TitleMoveTest extends ClusterFixture {
   }
 
   @Test
+  void peerThatHasFinishedItsTitleMovesWithASplit() {
+    TestViewer peer = cluster.addViewer(1);
+    peer.inventory.addPieces(TITLE.id(), 0, 990);
+    peer.play(TITLE, 990);
+    cluster.runFor(60_000);
+
+    cluster.moveTitle(TITLE, 1);
+    cluster.runFor(45_000);
+    viewer.play(TITLE, 0);
+    viewer.fetchPieces(5);
+
+    assertAssignedSource(viewer.fetchPieces(5), peer);
+  }
+
+  @Test
+  void peerThatWatchesNothingMovesItsCachedTitleWithASplit() {
+    TestViewer peer = cluster.addViewer(1);
+    peer.play(TITLE, 0);
+    peer.fetchPieces(30);
+    peer.stop();
+    cluster.runFor(30_000);
+
+    cluster.moveTitle(TITLE, 1);
+    cluster.runFor(45_000);
+    viewer.play(TITLE, 0);
+    viewer.fetchPieces(10);
+
+    assertAssignedSource(viewer.fetchPieces(5), peer);
+  }
+
+  @Test
   void homeOfASplitTitleKeepsNoRecordOfItsHolders() {
     cluster.moveTitle(TITLE, 1);
     Title playedTitle =

@@ -33,7 +33,6 @@ import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Capabilities;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.Timing;
@@ -310,9 +309,17 @@ public final class CacheService {
     return records.isCacheOnly(peer) ? wakes.adjustDemandWeight(peer, weight, nowMs) : weight;
   }
 
-  /** {@code hasRoom} is whether the reply can take values. */
+  /**
+   * {@code hasRoom} is whether the reply can take values. A dormant peer's titles are checked at
+   * each of its rare exchanges, and another's only if {@code isMoveDue}.
+   */
   public @Nullable CacheAdvice takeAdvice(
-      int peer, Exchange exchange, RoutingTable routing, boolean hasRoom, long nowMs) {
+      int peer,
+      Exchange exchange,
+      RoutingTable routing,
+      boolean isMoveDue,
+      boolean hasRoom,
+      long nowMs) {
     if (members.isServer(peer) || exchange.offer() == null) {
       return null;
     }
@@ -323,8 +330,8 @@ public final class CacheService {
       }
     }
     TitleMove move =
-        exchange.hasCapability(Capabilities.TITLE_MOVES)
-            ? findTitleMove(peer, exchange, routing)
+        exchange.hasCapability(Capabilities.TITLE_MOVES) && (isMoveDue || records.isCacheOnly(peer))
+            ? findTitleMove(peer, routing)
             : null;
     List<RetentionValue> values = List.of();
     if (hasRoom && move == null && nowMs >= warmUpEndMs && advisor.isDue(peer, nowMs)) {
@@ -366,14 +373,8 @@ public final class CacheService {
     records.deleteRecord(peer);
   }
 
-  /**
-   * Returns a cached title whose viewers near the peer are in another shard. A playing peer is
-   * checked only at a refresh, and a dormant one at each of its rare exchanges.
-   */
-  private @Nullable TitleMove findTitleMove(int peer, Exchange exchange, RoutingTable routing) {
-    if (!records.isCacheOnly(peer) && exchange.purpose() != Purpose.REFRESH) {
-      return null;
-    }
+  /** Returns a cached title whose viewers near the peer are in another shard. */
+  private @Nullable TitleMove findTitleMove(int peer, RoutingTable routing) {
     for (int i = 0; i < holdings.getRangeCount(peer); i++) {
       int titleId = PieceRanges.getTitleId(holdings.getRange(peer, i));
       if (titleId != members.getWatchedTitleId(peer) && !isHosted(titleId, peer, routing)) {

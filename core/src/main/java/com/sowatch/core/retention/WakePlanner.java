@@ -269,10 +269,12 @@ final class WakePlanner {
   private int findUncoveredPiece(int viewer, Demand demand) {
     int intervalMs =
         demand.cadence() == null ? Timing.PIECE_DEADLINE_MS : demand.cadence().intervalMs();
-    int piece =
-        playbacks.isCopier(viewer) && leases.getFirst(viewer) == NONE
-            ? demand.getEndPiece() + WAKE_PIECE_COUNT
-            : -1;
+    if (leases.getFirst(viewer) == NONE) {
+      // A viewer then fetches from an origin meanwhile, and a copier waits.
+      return (playbacks.isCopier(viewer) ? demand.getEndPiece() : demand.firstPiece())
+          + WAKE_PIECE_COUNT;
+    }
+    int piece = -1;
     for (int lease = leases.getFirst(viewer); lease != NONE; lease = leases.getNext(lease)) {
       int source = leases.getSource(lease);
       if (leases.isRetired(lease) || leases.isOnRelay(lease)) {

@@ -131,6 +131,8 @@ final class ShardBalancer {
       Optional<ShardLoad.TitleLoad> best =
           candidates.stream()
               .filter(title -> round.computeShare(title) <= maxShare)
+              // Two partitions on one shard would undo a split, and could only move together.
+              .filter(title -> !round.getSplit(title.titleId()).containsShard(targetId))
               .min(
                   Comparator.comparingDouble(
                       title -> Math.abs(round.computeShare(title) - excessShare)));

@@ -93,6 +93,7 @@ final class ExchangeProcessor {
       long echoMs,
       RoutingTable routing,
       @Nullable Route route,
+      boolean isMoveDue,
       int paceMs) {
     long nowMs = stamp.timeMs();
     boolean isEchoFresh = echoMs != NEVER;
@@ -144,7 +145,8 @@ final class ExchangeProcessor {
             mapping,
             schedule.returnDelayMs());
     CacheAdvice advice =
-        services.caches.takeAdvice(member, exchange, routing, answer.list() == null, nowMs);
+        services.caches.takeAdvice(
+            member, exchange, routing, isMoveDue, answer.list() == null, nowMs);
     return createReply(exchange, acknowledgement, answer, route, advice, paceMs);
   }
 

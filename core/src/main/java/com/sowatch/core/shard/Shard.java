@@ -25,6 +25,7 @@ import com.sowatch.core.ranking.ServerInspector;
 import com.sowatch.core.ranking.ViewerState;
 import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.LocalityKey;
+import com.sowatch.core.routing.MoveSchedule;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.routing.ShardCountRecord;
 import com.sowatch.core.routing.ShardLoad;
@@ -236,9 +237,11 @@ public final class Shard {
         tables.sessions.getIncarnation(member) == exchange.incarnation()
             ? tables.sessions.getLastSequence(member)
             : 0;
+    boolean isMoveDue = MoveSchedule.isCheckDue(tables, member, exchange, nowMs);
+    Route route = findRoute(sender, exchange, isMoveDue);
     Reply reply =
         processor.applyExchange(
-            member, sender, exchange, stamp, echoMs, routing, findRoute(sender, exchange), paceMs);
+            member, sender, exchange, stamp, echoMs, routing, route, isMoveDue, paceMs);
     services.usageProcessor.processViewingReports(
         member,
         exchange,
@@ -449,12 +452,9 @@ public final class Shard {
     return services.inspector.findServers(address, titleId, includesDrained, nowMs);
   }
 
-  /** Viewers move at a join or a refresh, which spreads a split or a merge over one refresh. */
   private @Nullable Route findRedirect(Sender sender, Exchange exchange) {
     Demand demand = exchange.demand();
-    if (demand == null
-        || demand.isFallback()
-        || (exchange.purpose() != Purpose.JOIN && exchange.purpose() != Purpose.REFRESH)) {
+    if (demand == null || demand.isFallback()) {
       return null;
     }
     int targetShardId = findShard(demand.titleId(), sender);
@@ -501,11 +501,11 @@ public final class Shard {
   }
 
   /** Returns the route that an acknowledgement carries, or null. */
-  private @Nullable Route findRoute(Sender sender, Exchange exchange) {
+  private @Nullable Route findRoute(Sender sender, Exchange exchange, boolean isMoveDue) {
     Route redirect =
         sender.getRole() == Role.SERVER
             ? shardCount.findCorrectedRoute(routing, shardId)
-            : findRedirect(sender, exchange);
+            : isMoveDue ? findRedirect(sender, exchange) : null;
     return redirect == null && exchange.routingVersion() < routing.directory().routingVersion()
         ? routing.directory().getRoute(shardId)
         : redirect;

@@ -117,6 +117,24 @@ class ShardBalancerTest {
     assertThat(listMovedTitleIds()).isEmpty();
   }
 
+  @Test
+  void moveNeverPutsTwoPartitionsOfATitleOnOneShard() {
+    var split =
+        new TitleSplit(
+            List.of(new TitleSplit.Partition(0, 0), new TitleSplit.Partition(1L << 62, 1)));
+    routing = createRouting(2).withSplits(Map.of(0, split));
+    var title = new ShardLoad.TitleLoad(0, 2_000, 0, List.of());
+    List<ShardLoad> loads =
+        List.of(
+            new ShardLoad(0, 20_000, 0, List.of(title)),
+            new ShardLoad(1, 2_000, 0, List.of(title)));
+    var usages = Map.of(0, new ShardUsage(4_000, 0.8), 1, new ShardUsage(400, 0.1));
+
+    for (; nowMs < 60_000; nowMs += ROUND_MS) {
+      assertThat(planner.planSplits(routing, loads, usages, nowMs)).isEqualTo(routing.splits());
+    }
+  }
+
   private List<Integer> listMovedTitleIds() {
     return routing.splits().entrySet().stream()
         .filter(split -> split.getValue().partitions().size() == 1)
