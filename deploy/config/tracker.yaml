@@ -8,7 +8,7 @@ seeds:
   1: 10.0.0.1:7401
   2: 10.0.0.2:7401
   3: 10.0.0.3:7401
-# Fixed when the cluster is founded: two or three for each tracker that it will have.
+# Read when the cluster is founded; `sowatch shard grow` raises it later. Use two or three for each tracker that it will have.
 shard_count: 12
 # For `sowatch report savings`: the Prometheus that runs with deploy/monitoring/prometheus.yaml.
 prometheus_url: http://10.0.0.9:9090
