@@ -51,7 +51,6 @@ Simulated schedules 1 to 300 at 856e157, and 301 to 1,500 at 8c0e07a, had no vio
 
 ## Limits that only cost time
 
-- With 200,000 joins in a minute, one in a thousand [took 15 s](earlier-performance.md#200000-joins-in-a-minute) to get its first piece.
 - After the loss of a zone, or when most shards move at once, viewers briefly exceed the limit on their send rate, by up to 4%.
 - A new leader of a full shard needs 150 to 220 ms before it answers.
 - Until a large manifest has arrived, a viewer needs a server or the account service for hashes, and caches nothing. It asks for the manifest within 30 s.
