@@ -13,6 +13,9 @@ const MAX_RETRY_DELAY_MS = 20_000;
 const MAX_PASS_VALIDITY_MS = 3_600_000;
 const PASS_EXPIRY_OFFSET = 14;
 
+/** Expiries are rounded down to seconds, and a server's 403 for an expired pass would be a refusal. */
+const EXPIRY_MARGIN_MS = 3_000;
+
 /** Leases outlast a renewal, so the previous ticket key is accepted for the length of one. */
 const PREVIOUS_KEY_VALIDITY_MS = 30_000;
 
@@ -283,10 +286,11 @@ export class Grant {
       PASS_EXPIRY_OFFSET,
     );
     this.descriptor = descriptor;
-    this.expiryMs = Math.min(
-      this.credentialExpiryMs + (passExpiry - this.credential.expiryEpochSecond) * 1_000,
-      requestMs + MAX_PASS_VALIDITY_MS,
-    );
+    this.expiryMs =
+      Math.min(
+        this.credentialExpiryMs + (passExpiry - this.credential.expiryEpochSecond) * 1_000,
+        requestMs + MAX_PASS_VALIDITY_MS,
+      ) - EXPIRY_MARGIN_MS;
     this.descriptorDueMs = (requestMs + this.expiryMs) / 2;
     this.nextRequestMs = requestMs + MIN_REQUEST_SPACING_MS;
     this.checkedMs = requestMs;

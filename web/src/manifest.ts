@@ -64,12 +64,6 @@ export class Manifest {
       .sort((first, second) => first.tailOffset - second.tailOffset);
   }
 
-  /** Returns the index of the track that has the tail of `file`. */
-  findTrack({ tailOffset }: TitleFile): number {
-    const piece = Math.floor(tailOffset / this.pieceBytes);
-    return this.tracks.filter((endPiece, index) => index % 3 === 1 && endPiece <= piece).length;
-  }
-
   getPieceCount(): number {
     return Math.ceil(this.byteCount / this.pieceBytes);
   }

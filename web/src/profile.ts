@@ -54,10 +54,20 @@ export class Profile {
     this.storedMapVersion = identity?.mapVersion ?? "0";
   }
 
-  /** The profile is held until `lifetime` aborts, which also happens if the browser evicts it. */
-  static async open(accountUrl: string, lifetime: AbortController): Promise<Profile> {
+  /**
+   * The profile is held until `lifetime` aborts, which also happens if the browser evicts it. One
+   * without storage keeps the peer id of such a `previous` one, since new ids are limited.
+   */
+  static async open(
+    accountUrl: string,
+    lifetime: AbortController,
+    previous: Profile | undefined,
+  ): Promise<Profile> {
     const opening = Profile.openStored(accountUrl, lifetime).catch(() => undefined);
-    return (await limitWait(opening, READ_TIMEOUT_MS)) ?? new Profile();
+    return (
+      (await limitWait(opening, READ_TIMEOUT_MS)) ??
+      new Profile(undefined, previous?.database ? undefined : previous?.identity)
+    );
   }
 
   private static async openStored(

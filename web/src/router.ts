@@ -22,7 +22,8 @@ export class Router {
   /**
    * Returns undefined if the player is to load `url` by itself. Titles can have equal URLs, so the
    * instance of `sourceUrl`, which the player is loading, comes first. An instance that does not
-   * know its title's files yet gets the unclaimed URLs that `mayClaim` accepts.
+   * know its title's files yet gets the unclaimed URLs that `mayClaim` accepts, unless the player
+   * is loading a source outside the directory of its `url`.
    */
   findViewer(
     url: string,
@@ -32,7 +33,9 @@ export class Router {
     const owner = this.findEntryViewer(url) ?? this.findEntryViewer(sourceUrl);
     const viewers = owner && owner.claimUrl(url) !== false ? [owner] : this.viewers;
     const claims = viewers.map((viewer) => viewer.claimUrl(url));
-    const isCandidate = (viewer: Viewer) => (owner ?? viewer) === viewer && mayClaim(viewer);
+    const isCandidate = (viewer: Viewer) =>
+      (owner ? viewer === owner : viewer.urls.isInEntryDirectory(sourceUrl ?? url)) &&
+      mayClaim(viewer);
     return (
       viewers[claims.indexOf(true)] ??
       viewers.find((viewer, index) => claims[index] === undefined && isCandidate(viewer))

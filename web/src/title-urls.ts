@@ -1,6 +1,8 @@
+import { areEqual } from "./bytes.js";
 import { SowatchError } from "./errors.js";
 import type { Grant } from "./grant.js";
 import type { Manifest, TitleFile } from "./manifest.js";
+import { fetchBytes } from "./servers.js";
 
 const FORMAT_PATTERNS = [/\.mpd$/i, /\.m3u8?$/i];
 
@@ -24,11 +26,15 @@ export class TitleUrls {
 
   /** Whether the title was published from the option `url`. */
   get isEntryAnOrigin(): boolean {
-    return this.listOrigins().some((origin) => hasEqualPath(origin, this.entry));
+    return listOrigins(this.title?.grant).some((origin) => hasEqualPath(origin, this.entry));
   }
 
-  setTitle(manifest: Manifest, grant: Grant): void {
-    this.title = { manifest, grant, entryFile: selectEntryFile(manifest, splitPath(this.entry)) };
+  async setTitle(manifest: Manifest, grant: Grant, signal: AbortSignal): Promise<void> {
+    const files = listEntryFiles(manifest, grant, this.entry);
+    // In /1/index.m3u8, the 1 may be a rendition's directory or the title's own.
+    const bytes = files[1] && (await fetchBytes(this.entryUrl, {}, signal).catch(() => undefined));
+    const entryFile = files.find(({ head }) => bytes && areEqual(head, bytes)) ?? files[0];
+    this.title = { manifest, grant, entryFile };
   }
 
   /** Players add parameters, such as CMCD's. */
@@ -60,7 +66,7 @@ export class TitleUrls {
     const entryPath = this.pageUrl === undefined ? "" : entryFile?.path;
     const paths = [
       entryPath === undefined ? undefined : resolvePath(url, this.entry, entryPath),
-      ...this.listOrigins().map((origin) => resolvePath(url, origin, "")),
+      ...listOrigins(this.title?.grant).map((origin) => resolvePath(url, origin, "")),
     ];
     return paths.map((path) => (path ? manifest.findFile(path) : undefined)).find(Boolean);
   }
@@ -79,10 +85,6 @@ export class TitleUrls {
       throw new SowatchError("unavailable", "the title was not published in the format of url");
     }
   }
-
-  private listOrigins(): URL[] {
-    return (this.title?.grant.descriptor.origins?.urls ?? []).map((url) => new URL(url));
-  }
 }
 
 export function encodePath(path: string): string {
@@ -93,13 +95,26 @@ export function hasEqualPath(first: URL, second: URL): boolean {
   return first.origin === second.origin && first.pathname === second.pathname;
 }
 
-/** Selects the file with the longest path that ends `segments`, or else their format's entry. */
-function selectEntryFile(manifest: Manifest, segments: string[]): TitleFile | undefined {
+/**
+ * Returns the files that may be at `entry`: the one that an origin has there, or else those whose
+ * paths end its path, shortest first, or else the entry of its format.
+ */
+function listEntryFiles(manifest: Manifest, grant: Grant, entry: URL): TitleFile[] {
+  const findFiles = (paths: (string | undefined)[]) =>
+    paths.flatMap((path) => (path && manifest.findFile(path)) || []);
+  const segments = splitPath(entry);
   const pattern = FORMAT_PATTERNS.find((each) => each.test(segments.join("/")));
   return (
-    segments.map((_, index) => manifest.findFile(segments.slice(index).join("/"))).find(Boolean) ??
-    manifest.files.find(({ path }) => pattern?.test(path) ?? true)
+    [
+      findFiles(listOrigins(grant).map((origin) => resolvePath(entry, origin, ""))).slice(0, 1),
+      findFiles(segments.map((_, index) => segments.slice(-1 - index).join("/"))),
+      manifest.files.filter(({ path }) => pattern?.test(path) ?? true).slice(0, 1),
+    ].find((files) => files.length > 0) ?? []
   );
+}
+
+function listOrigins(grant: Grant | undefined): URL[] {
+  return (grant?.descriptor.origins?.urls ?? []).map((url) => new URL(url));
 }
 
 /** Returns the path of `url` in a title whose file `basePath` is at `base`, unless it is outside. */

@@ -42,6 +42,7 @@ export class Viewer {
   private opening = Promise.resolve();
   private opened: { session: Session; grant: Grant } | undefined;
   private failure: SowatchError | undefined;
+  private latestProfile: Profile | undefined;
   private startDeadlineMs = 0;
   private retryMs = 0;
   private bypassEndMs = 0;
@@ -122,7 +123,7 @@ export class Viewer {
         this.bypassEndMs = performance.now() + BYPASS_MS;
         this.setState("bypassed", error);
       }
-      this.encodeCheck.recordBypass(url);
+      this.encodeCheck.recordBypass(url, request);
       this.recorder.statistics.bypassedRequestCount++;
       return undefined;
     }
@@ -170,21 +171,13 @@ export class Viewer {
     if (!file || (performance.now() < this.bypassEndMs && this.canBypass())) {
       return undefined;
     }
-    const { offset = 0, signal } = request;
-    await encodeCheck.checkPlaylists(signal);
+    await encodeCheck.checkRequests(session.reader, request);
     const bytes = await session.reader.readFile(file, request);
-    await encodeCheck.checkBytes(
-      url,
-      file,
-      session.manifest.findTrack(file),
-      offset,
-      bytes,
-      signal,
-    );
     if (!grant.checkValidity()) {
       throw new SowatchError("interrupted", "the session has ended during the read");
     }
     if (file.tailLength > 0) {
+      encodeCheck.recordTakeover();
       this.reportActive();
     }
     const isEntry = urls.isEntry(url);
@@ -233,8 +226,9 @@ export class Viewer {
     const { settings, account, recorder } = this;
     const pendingSettings = account.fetchWebSettings();
     pendingSettings.catch(() => undefined);
-    const profile = await Profile.open(settings.accountUrl, lifetime);
+    const profile = await Profile.open(settings.accountUrl, lifetime, this.latestProfile);
     lifetime.signal.throwIfAborted();
+    this.latestProfile = profile;
     // A refusal takes precedence over every other failure, so the grant comes first.
     const grant = await Grant.open(account, profile, lifetime, this.firstDescriptor);
     lifetime.signal.throwIfAborted();
@@ -254,10 +248,10 @@ export class Viewer {
       recorder,
       lifetime,
     });
+    await this.urls.setTitle(session.manifest, grant, lifetime.signal);
     lifetime.signal.throwIfAborted();
     this.opened = { session, grant };
     this.firstDescriptor ??= grant.descriptor;
-    this.urls.setTitle(session.manifest, grant);
     this.bypassEndMs = 0;
     this.reportActive();
   }

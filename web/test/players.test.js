@@ -17,6 +17,9 @@ const PROBE_SECONDS = 50;
 /** The segments in which the directory "edition" differs from the title "first". */
 const EDITED_SEGMENTS = ["index0.ts", "index30.ts"];
 
+/** Its rendition's path also ends the URL of this playlist. */
+const NESTED_MASTER_PLAYLIST = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=250000\nnested/index.m3u8\n";
+
 const formatPrerollTags = (assetUrl) =>
   "#EXT-X-PROGRAM-DATE-TIME:2020-01-01T00:00:00Z\n" +
   '#EXT-X-DATERANGE:ID="a",CLASS="com.apple.hls.interstitial",START-DATE="2020-01-01T00:00:00Z",' +
@@ -53,7 +56,11 @@ before(async () => {
     await copyFile(join(locateTitle("second"), file), join(editionDirectory, file));
   }
   testbed.site.directoriesByName.edition = editionDirectory;
+  await cp(locateTitle("first"), locateTitle("nested/nested"), { recursive: true });
+  await writeFile(join(locateTitle("nested"), "index.m3u8"), NESTED_MASTER_PLAYLIST);
+  await cp(locateTitle("first"), testbed.locateOrigin("redirected"), { recursive: true });
   await publish("--each", locateTitle(""));
+  await publish(formatOriginUrl("redirected"), "--name", "redirected");
 });
 
 after(testbed.stop);
@@ -351,8 +358,7 @@ describe("a player", { concurrency: TEST_CONCURRENCY }, () => {
   for (const [directory, state] of [
     ["first", "active"],
     ["second", "bypassed"],
-    // An expected failure: it differs only in segments that are not compared. See bypass-mixes-encodes.
-    ["edition", "active"],
+    ["edition", "bypassed"],
   ]) {
     it(`is ${state} after a bypassed start with the ${directory} encode`, async (test) => {
       const account = new AccountProxy(testbed);
@@ -373,10 +379,67 @@ describe("a player", { concurrency: TEST_CONCURRENCY }, () => {
       assert.equal((await tab.readRecord()).state, state);
       if (directory === "edition") {
         await tab.seek(121);
-        await assert.rejects(tab.checkPlayback(testbed.locateOrigin(directory)), /index30\.ts/);
+        await tab.checkPlayback(testbed.locateOrigin(directory));
       }
     });
   }
+
+  it("is bypassed after a start from an origin that redirects, until a withdrawal", async (test) => {
+    const { site } = testbed;
+    site.directoriesByName.edge = locateTitle("first");
+    site.handlersByName.redirected = ({ url }, response) =>
+      url.endsWith(".m3u8") && response.writeHead(302, { Location: formatOriginUrl("edge") }).end();
+    const account = new AccountProxy(testbed);
+    const tab = await openTab(test);
+    let endOutage;
+    const outage = new Promise((resolve) => (endOutage = resolve));
+    account.findAnswer = () => outage;
+    const url = formatOriginUrl("redirected");
+    await startSowatch(tab, { title: "redirected", url, accountUrl: account.url, sharing: "off" });
+    await tab.playWithHls({ maxMaxBufferLength: 8 });
+    await tab.waitFor("a segment from url", ({ loads }) => loads.length > 0);
+
+    endOutage();
+    await tab.waitFor("the join", ({ listEvents }) => listEvents("join").length > 0);
+    await tab.seek(100);
+    assert.equal((await tab.playFor(0.5)).state, "bypassed");
+
+    await testbed.cluster.runCommand("policy", "withdraw-title", "redirected");
+    await tab.advanceClocks(PROBE_SECONDS);
+    await tab.waitForState("refused");
+    await tab.page.evaluate(() => (document.querySelector("video").currentTime = 160));
+    await tab.waitFor("the player's error", ({ errors }) => errors.length > 0);
+  });
+
+  for (const file of ["index.m3u8", "nested/index.m3u8"]) {
+    it(`gets the playlist ${file} if the paths of two end its url`, async (test) => {
+      const tab = await openTitle(test, "nested", formatOriginUrl("nested", file));
+
+      await tab.playWithHls();
+
+      const { errors, bypassedRequestCount } = await tab.playFor(0.5);
+      assert.deepEqual([errors, bypassedRequestCount], [[], 0]);
+      assert.equal(
+        await tab.page.evaluate(() => window.hls.levels[0].uri),
+        formatOriginUrl("nested", "nested/index.m3u8"),
+      );
+    });
+  }
+
+  it("loads another source by itself while the instance is refused", async (test) => {
+    const tab = await openTab(test);
+    const accountUrl = `${testbed.site.url}/status/403/`;
+    await startSowatch(tab, { title: "first", url: formatOriginUrl("first"), accountUrl });
+    await tab.waitForState("refused");
+
+    await tab.page.evaluate((url) => {
+      window.sowatch.attachHls((window.hls = new Hls()));
+      window.hls.loadSource(url);
+    }, formatOriginUrl("second"));
+
+    const countLevels = () => tab.page.evaluate(() => window.hls.levels.length);
+    await waitUntil("the playlist", async () => (await countLevels()) > 0);
+  });
 
   it("is bypassed after it has loaded another encode's playlist from url again", async (test) => {
     const account = new AccountProxy(testbed);

@@ -68,6 +68,16 @@ describe("the storage", { concurrency: TEST_CONCURRENCY }, () => {
     await tab.checkPlayback(locateTitle("film"));
   });
 
+  it("is not needed to keep the peer id for the next session", async (test) => {
+    const prepare = () => Object.defineProperty(window, "indexedDB", { value: undefined });
+    const tab = await playTitle(test, OPTIONS, { prepare });
+    const peerId = await readPeerId(tab);
+
+    await tab.simulateSleep();
+
+    assert.equal(await readPeerId(tab, 1), peerId);
+  });
+
   it("stays with a reloaded tab after an earlier tab has left", async (test) => {
     const first = await playTitle(test, OPTIONS);
     await readPeerId(first);
