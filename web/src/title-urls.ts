@@ -66,7 +66,7 @@ export class TitleUrls {
     const entryPath = this.pageUrl === undefined ? "" : entryFile?.path;
     const paths = [
       entryPath === undefined ? undefined : resolvePath(url, this.entry, entryPath),
-      ...listOrigins(this.title?.grant).map((origin) => resolvePath(url, origin, "")),
+      ...listOrigins(this.title.grant).map((origin) => resolvePath(url, origin, "")),
     ];
     return paths.map((path) => (path ? manifest.findFile(path) : undefined)).find(Boolean);
   }
