@@ -36,11 +36,10 @@ The package used a request filter that gave each URL a scheme of its own. Shaka 
 | Never take over | Rejected: a start of over 3 s would cost the whole session its verification and its peers |
 | Compare the playlists | Not enough: two encodes with the same settings have equal playlists |
 | Take over only if `url` is an origin of the title | Not enough: titles on servers have none |
-| That, or else compare the playlists and one read of each track | Chosen |
-
-The comparison cannot tell apart two editions with equal playlists and an equal compared segment in each track, such as after the correction of one scene. The player then gets the current edition's other segments.
+| That, or else compare the playlists and one read of each track | Used first. It passes two editions that differ in one scene, and [an origin that redirects](bugs/redirected-start.md) |
+| Compare all that the player has loaded, up to 16 segments, and refuse playlists that redirect | Chosen |
 
 ## The bundle's size
 
 These fixes, with the SDK's rules for stale answers and origins, took the script from 118.3 to 122 kB in gzip, so the limit rose from 120,000 to 124,000 bytes.
-Eight other settings of Terser saved at most 13 bytes. Shortening 133 private names saved 660. The compiled agent is 104 kB by itself. The fixes of [the later test](testing-browser-fixes.md) brought the script to 123.2 kB.
+Eight other settings of Terser saved at most 13 bytes, and later `sequences=false,hoist_funs` 320. Shortening 133 private names saved 660. The compiled agent is 104 kB by itself. The fixes of [the later test](testing-browser-fixes.md) brought the script to 123.2 kB.

@@ -59,6 +59,8 @@ before(async () => {
   await cp(locateTitle("first"), locateTitle("nested/nested"), { recursive: true });
   await writeFile(join(locateTitle("nested"), "index.m3u8"), NESTED_MASTER_PLAYLIST);
   await cp(locateTitle("first"), testbed.locateOrigin("redirected"), { recursive: true });
+  testbed.site.directoriesByName.nested = locateTitle("nested");
+  testbed.site.directoriesByName.redirected = testbed.locateOrigin("redirected");
   await publish("--each", locateTitle(""));
   await publish(formatOriginUrl("redirected"), "--name", "redirected");
 });
