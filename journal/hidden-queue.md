@@ -32,7 +32,7 @@ With the earlier clients the signal alone gained nothing. They filled the queue 
 ## What failed
 | Attempt | Result |
 |---|---|
-| Requiring 2% of retries as confirmation | Clients that wait longer delayed the detection by 10 s. Viewers' echoes, which bound their own delay, now contradict a delay that only servers have |
+| Requiring 2% of retries as confirmation | Clients that wait longer delayed the detection by 10 s. Viewers' echoes, which bound their own delay, now contradict a delay that only servers have. That was [not enough](bugs/server-delay-overload.md) |
 | Sampling at followers too | They get only late copies, so each election looked like a queue |
 | Letting retries start a queue | Under a policer, eight retransmissions in a row are common. Two tests of packet limits failed |
 | A pace that grows by the whole delay each second, up to 60 s | Lasting: 21%. But the server share stayed above 45% for 30 s after the end |

@@ -65,6 +65,7 @@ public final class AdmissionController {
   private final JoinReserve reserve;
   private final CapacityHistory history;
   private final LossSampler lossSampler;
+  private final TransitMeter viewerTransit = TransitMeter.createForViewers();
 
   private final RandomGenerator random;
   private final Semaphore callPermits = new Semaphore(MAX_QUEUED_CALL_COUNT);
@@ -180,6 +181,11 @@ public final class AdmissionController {
     Offer offer = exchange.offer();
     if (sender.getRole() != Role.SERVER) {
       sample.promptCount += node.queueEstimator.isPrompt(nowMs - exchange.echo().timeMs()) ? 1 : 0;
+      if (offer != null && sender.usesDatagrams()) {
+        sample.recordViewerDelay(
+            viewerTransit.measureDelayMs(
+                sender.getPeerId(), exchange.incarnation(), offer.clockMs(), nowMs));
+      }
     } else if (offer != null && sender.usesDatagrams() && !isSaturated) {
       node.recordServerClock(sender.getPeerId(), exchange, offer.clockMs(), nowMs);
     }

@@ -8,13 +8,13 @@ import java.util.Set;
  * Such a queue loses nothing, but clients repeat what is late, which keeps it full. See
  * journal/hidden-queue.md.
  *
- * <p>The queue stands if every server's datagrams are late, and viewers' echoes do not contradict
- * that. The received rate is then the device's. Afterwards the estimate grows until it is
- * forgotten, or a queue forms again.
+ * <p>The queue stands if every server's datagrams are late, and viewers' echoes and clocks do not
+ * contradict that. The received rate is then the device's. Afterwards the estimate grows until it
+ * is forgotten, or a queue forms again.
  */
 final class QueueLimitEstimator {
   /** Well above the time for which a socket stays unread, and below a refresh's timeout. */
-  private static final int MIN_DELAY_MS = 200;
+  static final int MIN_DELAY_MS = 200;
 
   // A period has this much evidence. Less may be a burst, reordering, or one server's own network.
   private static final int MIN_PERIOD_MS = 300;
@@ -23,6 +23,9 @@ final class QueueLimitEstimator {
 
   /** With more exchanges that were quicker, the delay is on the servers' side. */
   private static final double MAX_PROMPT_SHARE = 0.1;
+
+  /** The same by viewers' clocks. It is high, since a fast clock hides a delay. */
+  private static final double MAX_UNDELAYED_SHARE = 0.7;
 
   /** Servers send at least this often, so a longer gap is an outage. */
   private static final int MAX_GAP_MS = 2_000;
@@ -53,6 +56,8 @@ final class QueueLimitEstimator {
   private long lastSampleMs;
   private long exchangeCount;
   private long promptCount;
+  private long measuredCount;
+  private long undelayedCount;
 
   /** The shortest delay of the previous period, whether or not viewers confirmed it. */
   private volatile int suspectedDelayMs;
@@ -97,6 +102,8 @@ final class QueueLimitEstimator {
     updatedMs += elapsedMs;
     exchangeCount += sample.exchangeCount;
     promptCount += sample.promptCount;
+    measuredCount += sample.measuredCount;
+    undelayedCount += sample.undelayedCount;
     if (nowMs - lastSampleMs > MAX_GAP_MS) {
       endQueue();
     }
@@ -120,13 +127,17 @@ final class QueueLimitEstimator {
     periodStartMs = nowMs;
     exchangeCount = 0;
     promptCount = 0;
+    measuredCount = 0;
+    undelayedCount = 0;
   }
 
   private void endPeriod(long nowMs) {
     double rate = 1_000.0 * exchangeCount / (nowMs - periodStartMs);
     suspectedDelayMs = (int) minDelayMs;
     sampleCount = 0;
-    if (promptCount > MAX_PROMPT_SHARE * exchangeCount || rate < PacketLimitEstimator.MIN_LIMIT) {
+    if (promptCount > MAX_PROMPT_SHARE * exchangeCount
+        || undelayedCount > MAX_UNDELAYED_SHARE * measuredCount
+        || rate < PacketLimitEstimator.MIN_LIMIT) {
       delayMs = 0;
       return;
     }

@@ -12,7 +12,7 @@ public final class TrackerCapacity {
   public final SendThrottle sendThrottle = new SendThrottle();
   final RetryQuota retryQuota;
   private final PacketLimitEstimator estimator;
-  private final TransitMeter transit = new TransitMeter();
+  private final TransitMeter transit = TransitMeter.createForServers();
   final QueueLimitEstimator queueEstimator;
   private final Pacer pacer;
   private final JoinReserve reserve;

@@ -13,6 +13,10 @@ final class TrafficSample {
   /** The viewers' exchanges that were too quick for the delay that servers' datagrams had. */
   int promptCount;
 
+  // The viewers' exchanges whose delay was measured, and those of them that met no queue.
+  int measuredCount;
+  int undelayedCount;
+
   int serverExchangeCount;
   int admittedJoinCount;
   int refusedJoinCount;
@@ -30,4 +34,11 @@ final class TrafficSample {
   // The servers' parts of those two. Unlike viewers, servers cannot be created at will.
   int serverUrgentCount;
   int serverRetryCount;
+
+  void recordViewerDelay(long delayMs) {
+    if (delayMs != TransitMeter.UNKNOWN) {
+      measuredCount++;
+      undelayedCount += 2 * delayMs < QueueLimitEstimator.MIN_DELAY_MS ? 1 : 0;
+    }
+  }
 }

@@ -7,13 +7,15 @@ import org.junit.jupiter.api.Test;
 
 /** 1,000 exchanges a second arrive, and one of a server every 20 ms. */
 class QueueLimitEstimatorTest {
-  private final TransitMeter transit = new TransitMeter();
+  private final TransitMeter transit = TransitMeter.createForServers();
+  private final TransitMeter viewerTransit = TransitMeter.createForViewers();
   private final QueueLimitEstimator estimator = new QueueLimitEstimator(0);
   private int exchangesPerCycle = 20;
   private int serverCount = 10;
   private int viewerDelayMs = 3_000;
   private double serverClockRate = 1;
   private boolean isRetry;
+  private boolean isServerPathSlow;
   private long nowMs;
 
   @Test
@@ -87,6 +89,20 @@ class QueueLimitEstimatorTest {
     assertThat(estimator.getDelayMs()).isZero();
   }
 
+  @Test
+  void viewersClocksTellTheServersOwnDelayFromAQueue() {
+    runSeconds(25, 0);
+
+    isServerPathSlow = true;
+    runSeconds(5, 400);
+    assertThat(estimator.getLimit()).isInfinite();
+
+    runSeconds(5, 0);
+    isServerPathSlow = false;
+    runSeconds(1, 400);
+    assertThat(estimator.getLimit()).isFinite();
+  }
+
   private void runSeconds(int secondCount, int serverDelayMs) {
     for (int cycle = 0; cycle < 50 * secondCount; cycle++) {
       nowMs += 20;
@@ -99,6 +115,10 @@ class QueueLimitEstimatorTest {
       var sample = new TrafficSample();
       sample.exchangeCount = exchangesPerCycle;
       sample.promptCount = estimator.isPrompt(viewerDelayMs) ? exchangesPerCycle : 0;
+      // Each of 500 viewers sends every 10 s.
+      long viewerClockMs = nowMs - (isServerPathSlow ? 0 : serverDelayMs);
+      sample.recordViewerDelay(
+          viewerTransit.measureDelayMs(nowMs / 20 % 500, 1, viewerClockMs, nowMs));
       estimator.addSample(sample, nowMs);
     }
   }

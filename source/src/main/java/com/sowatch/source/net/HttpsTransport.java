@@ -1,6 +1,7 @@
 package com.sowatch.source.net;
 
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.auth.AccessPass;
@@ -40,6 +41,9 @@ final class HttpsTransport implements AutoCloseable {
   private static final int MAX_PENDING_COUNT = 16;
   private static final int MAX_BACKOFF_EXPONENT = 6;
 
+  /** After this many responses in a row from no leader, the tracker may be cut off from them. */
+  private static final int MAX_LEADERLESS_COUNT = 2;
+
   private final EventLoop loop;
   private final ReplyListener listener;
   private final Supplier<HttpClient> httpClientFactory;
@@ -53,6 +57,7 @@ final class HttpsTransport implements AutoCloseable {
   private int urlIndex = ThreadLocalRandom.current().nextInt(1 << 30);
 
   private int failureCount;
+  private int leaderlessCount;
   private long notBeforeMs = Long.MIN_VALUE;
 
   HttpsTransport(
@@ -135,9 +140,13 @@ final class HttpsTransport implements AutoCloseable {
     if (status == 401) {
       listener.onCredentialRejected();
     }
+    if (status == 504) {
+      // It stands for a lost datagram, as when a later exchange has superseded this one.
+      recordResponse(false);
+      return null;
+    }
     if (status != 200) {
-      // 504 stands for a lost datagram, as when a later exchange has superseded this one.
-      return status == 504 ? null : "status " + status;
+      return "status " + status;
     }
     Reply reply;
     try {
@@ -145,8 +154,19 @@ final class HttpsTransport implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       return "the body is not a reply";
     }
+    RefusalReason reason = reply.refusal() == null ? null : reply.refusal().reason();
+    recordResponse(reason != RefusalReason.NOT_LEADER && reason != RefusalReason.NO_QUORUM);
     listener.onReply(reply);
     return null;
+  }
+
+  /** Changes the URL without a backoff, since every tracker answers so during an election. */
+  private void recordResponse(boolean isFromLeader) {
+    leaderlessCount = isFromLeader ? 0 : leaderlessCount + 1;
+    if (leaderlessCount == MAX_LEADERLESS_COUNT) {
+      leaderlessCount = 0;
+      urlIndex++;
+    }
   }
 
   /**

@@ -32,6 +32,7 @@ import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.source.net.FallbackTransport;
 import com.sowatch.source.net.UdpSocket;
 import com.sowatch.tracker.shard.DataPlaneCluster.Node;
+import com.sun.net.httpserver.HttpServer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -47,6 +48,8 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -369,6 +372,55 @@ class HttpsExchangeTest {
           waitForValue("a reply", () -> viewer.getUnreadReplies().stream().findAny().orElse(null));
       assertThat(reply.sequence()).isOne();
     } finally {
+      loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).sync();
+    }
+  }
+
+  @Test
+  void transportLeavesATrackerThatReachesNoLeader() throws Exception {
+    EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, UdpSocket.createIoHandlerFactory());
+    EventLoop loop = loops.next();
+    Set<String> requestedHosts = ConcurrentHashMap.newKeySet();
+    HttpServer isolated = HttpServer.create(DataPlaneCluster.ANY_LOOPBACK_PORT, 0);
+    isolated.createContext(
+        "/",
+        request -> {
+          requestedHosts.add(request.getRequestHeaders().getFirst("Host"));
+          request.sendResponseHeaders(504, -1);
+          request.close();
+        });
+    isolated.start();
+    int port = isolated.getAddress().getPort();
+    var sequence = new AtomicLong();
+    try (var silentSocket = new DatagramSocket(DataPlaneCluster.ANY_LOOPBACK_PORT);
+        var viewer = new TestClient(cluster.issueCredential(Role.VIEWER, 32));
+        var transport =
+            new FallbackTransport(
+                UdpSocket.bind(loop, DataPlaneCluster.ANY_LOOPBACK_PORT, UdpSocket.Capacity.SMALL),
+                viewer.credential,
+                () -> httpClient,
+                () -> 1_000 * sequence.get(),
+                viewer)) {
+      Endpoint blocked =
+          Endpoint.fromAddress(silentSocket.getLocalAddress(), silentSocket.getLocalPort());
+      loop.execute(() ->
+          transport.setUrls(
+              List.of(
+                  URI.create("http://127.0.0.1:" + port), URI.create("http://localhost:" + port))));
+
+      int hostCount =
+          waitForValue(
+              "a request to each URL",
+              () -> {
+                loop.execute(() ->
+                    transport.send(
+                        blocked, createExchange(Purpose.HEARTBEAT, sequence.incrementAndGet())));
+                return requestedHosts.size() < 2 ? null : requestedHosts.size();
+              });
+
+      assertThat(hostCount).isEqualTo(2);
+    } finally {
+      isolated.stop(0);
       loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).sync();
     }
   }
