@@ -217,6 +217,23 @@ class ViewingReportTest {
     assertThat(sumReports(ViewingReport::stallCount)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void webPlayerWaitsForItsWholeSegmentOnlyWithAShortBuffer(boolean isBuffering) {
+    viewer.blocks.hasHashes = true;
+    viewer.downlinkBytesPerMs = TITLE.pieceBytes() / 6_000;
+    viewer.followReaders(TITLE, List.of(new Track(0, TITLE.getPieceCount(), 20_000)));
+    long startMs = cluster.nowMs;
+    viewer.agent.awaitSegmentBytes(0, TITLE.pieceBytes(), false, isBuffering, startMs);
+    viewer.poll();
+    cluster.runUntil(() -> viewer.containsPiece(TITLE.id(), 0));
+    long segmentMs = cluster.nowMs - startMs;
+    cluster.runFor(30_000);
+
+    assertThat(sumReports(ViewingReport::startupMs))
+        .isBetween(isBuffering ? segmentMs - 50 : 1, isBuffering ? segmentMs : 2_000);
+  }
+
   /** The reader gives up every 3 s, and repeats its read 1 s later. Returns its whole wait. */
   private long readDuringOutage(int piece) {
     long startMs = cluster.nowMs;

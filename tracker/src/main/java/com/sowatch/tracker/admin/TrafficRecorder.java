@@ -61,9 +61,9 @@ public final class TrafficRecorder {
 
       @Override
       public void onViewing(ReceivedReport received) {
-        viewing.getDeduplicator().addReport(received, counters);
+        boolean isNew = viewing.getDeduplicator().addReport(received, counters);
         ViewingReport report = received.report();
-        if (report.originKibibytes() > 0) {
+        if (isNew && report.originKibibytes() > 0) {
           originBytes.add(1_024L * report.originKibibytes());
         }
       }

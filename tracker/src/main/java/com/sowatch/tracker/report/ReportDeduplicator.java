@@ -64,14 +64,18 @@ public final class ReportDeduplicator {
     countedIds = new RecentReportIds(clock);
   }
 
-  /** A report that is certainly new goes to {@code shardCounters}, on the calling thread. */
-  public void addReport(ReceivedReport received, ViewingCounters shardCounters) {
+  /**
+   * A report that is certainly new goes to {@code shardCounters}, on the calling thread.
+   *
+   * @return false if this tracker has the report already
+   */
+  public boolean addReport(ReceivedReport received, ViewingCounters shardCounters) {
     if (received.isPossibleDuplicate()) {
-      addPossibleDuplicate(received);
-    } else {
-      countedIds.addId(received.id());
-      shardCounters.addReport(received, false);
+      return addPossibleDuplicate(received);
     }
+    countedIds.addId(received.id());
+    shardCounters.addReport(received, false);
+    return true;
   }
 
   /** The pending ids are read first, so a report that is counted meanwhile is not missed. */
@@ -95,15 +99,16 @@ public final class ReportDeduplicator {
     }
   }
 
-  private synchronized void addPossibleDuplicate(ReceivedReport received) {
+  private synchronized boolean addPossibleDuplicate(ReceivedReport received) {
     if (countedIds.containsId(received.id()) || pendingById.containsKey(received.id())) {
-      return;
+      return false;
     }
     if (pendingById.size() < MAX_PENDING_COUNT) {
       pendingById.put(received.id(), new PendingReport(received, clock.getAsLong()));
     } else {
       countReport(received, true);
     }
+    return true;
   }
 
   private synchronized boolean isPending(long id) {

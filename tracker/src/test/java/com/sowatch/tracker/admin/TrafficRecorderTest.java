@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
+import com.sowatch.core.ReceivedReport;
 import com.sowatch.core.ShardObserver;
+import com.sowatch.protocol.ViewingReport;
 import com.sowatch.tracker.report.ViewingMetrics;
 import java.lang.ref.WeakReference;
 import java.util.Map;
@@ -16,6 +18,17 @@ import org.junit.jupiter.api.Test;
 class TrafficRecorderTest {
   private final TrafficRecorder recorder = new TrafficRecorder(new ViewingMetrics("test", 1));
   private final ShardObserver observer = recorder.createObserver(0);
+
+  @Test
+  void reportThatIsRefusedRepeatedlyAddsItsOriginBytesOnce() {
+    var report = new ViewingReport(0, 0, 0, 0, 1, 0, 0, 0, 0, 0, false, 0, 0);
+    var received = new ReceivedReport(1, MapTopology.EMPTY, 0, true, report, true);
+
+    recorder.createObserver(0).onViewing(received);
+    recorder.createObserver(0).onViewing(received);
+
+    assertThat(recorder.originBytes.sum()).isEqualTo(1_024);
+  }
 
   @Test
   void addsUpMapVersionsByIspName() {
