@@ -4,11 +4,11 @@ A model that had not written them read the changes to the SDK, the browser packa
 
 ## Finds
 
-None is in the new rules for exchanges with trackers. Three came with the fixes of the browser package.
+None is in the new rules for exchanges with trackers. Four came with the fixes of the browser package.
 
 | Bug | Kind | In 0.4.0 |
 |---|---|---|
-| [redirected-start](bugs/redirected-start.md) | A withdrawn title plays, unverified | Stops at the withdrawal |
+| [redirected-start](bugs/redirected-start.md), [redirected-bypass](bugs/redirected-bypass.md) | A withdrawn title plays, unverified | Stops at the withdrawal |
 | [entry-suffix](bugs/entry-suffix.md) | Wrong content | No |
 | [expiry-refusal](bugs/expiry-refusal.md) | A fatal error in place of the fallback | No |
 | [refused-foreign-source](bugs/refused-foreign-source.md) | A wrong refusal | Yes |

@@ -1,4 +1,4 @@
-"""redirected-start: a player that was bypassed during playback stops at a withdrawal.
+"""redirected-bypass: a player that was bypassed during playback stops at a withdrawal.
 
 A title is on a server, and the CDN at `url` redirects every request to an edge host. The server is
 paused until the page bypasses Sowatch, and the player then changes to another variant. It resolves
