@@ -56,5 +56,5 @@ It took seven map versions and the response buffers from the shards at all times
 - Readers may always hold two versions and decode two more. Both at once during a change exceed the first sum, as do five versions of over a tenth of the heap.
 - State at 90% leaves no room for readers and responses. It counts every replica as a leader, and a tracker leads a third of its replicas, or half after a zone's loss.
 - A larger map shrinks the shards' share at once, but their state only within minutes, in which [viewers may still add a fifth](bugs/share-cut-refuses-joins.md).
-- Servers' sets of titles, about 17 MB in each replica for 3,000 servers and 40,000 titles, come out of the shards' room for garbage.
+- [Servers' sets of titles](bugs/server-titles-heap.md) are bounded when a server registers. Those of known servers grow with the catalogue, up to its limit.
 - Request bodies, manifests being sent, and responses below 64 KiB are bounded only by the number of connections.

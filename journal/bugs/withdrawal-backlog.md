@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a model testing the limits. A server that reached the trackers only by datagram went on serving a withdrawn title for minutes, because the library of 40,000 titles had just been replaced.
+Found by a model testing the limits. A server that reached the trackers only by datagram went on serving a withdrawn title for about 200 s, because the library of 40,000 titles had just been replaced.
 
 **Cause.** Such a server reads the changes in their order, 400 a second. The replacement had put 80,000 before the withdrawal. A server that [waits for a download slot](../followers-downloads.md) uses the same path.
 

@@ -19,8 +19,23 @@ public record ShardCapacity(long heapBytes, boolean hasMovedRecords) {
   public static final int INDEXED_TITLE_BYTES = 512;
   public static final int HISTORY_ENTRY_BYTES = 8;
 
+  /** A leader has each server's titles twice: in its table, and decoded. */
+  public static final int TITLE_SET_COPY_COUNT = 2;
+
   public ShardCapacity(long heapBytes) {
     this(heapBytes, false);
+  }
+
+  /** Returns the encoded length of all servers' titles from which new servers are refused. */
+  public long getMaxTitleSetBytes() {
+    return heapBytes / 4 * 3 / TITLE_SET_COPY_COUNT;
+  }
+
+  /** Returns what the servers' titles leave for the other state, which is at least a quarter. */
+  public ShardCapacity deductTitleSets(long encodedBytes) {
+    return new ShardCapacity(
+        heapBytes - TITLE_SET_COPY_COUNT * Math.min(encodedBytes, getMaxTitleSetBytes()),
+        hasMovedRecords);
   }
 
   /**

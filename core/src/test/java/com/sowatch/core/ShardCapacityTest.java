@@ -3,6 +3,7 @@ package com.sowatch.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.assignment.LeaseLedger;
+import com.sowatch.core.member.TitleSet;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.runtime.HeapDivider;
 import com.sowatch.core.shard.ShardParts;
@@ -15,6 +16,7 @@ import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -130,6 +132,33 @@ class ShardCapacityTest {
         .isEqualTo(RefusalReason.OVERLOADED);
     assertThat(ScriptedClient.getSourceIds(first.requestList(Purpose.JOIN, 5)))
         .containsExactly(serverId);
+  }
+
+  @Test
+  void serversTitlesAreBoundedAndLeaveRoomForViewers() {
+    var share = new ShardCapacity(8 << 20);
+    Holding[] library =
+        IntStream.range(0, 79)
+            .mapToObj(scope -> new Holding(scope, RangeSet.of(0, Limits.TITLES_PER_SCOPE)))
+            .toArray(Holding[]::new);
+    int refusedCount = 0;
+    for (int index = 0; index < 1_500; index++) {
+      fixture.shard.setCapacity(share);
+      var server = new ScriptedClient(fixture, 100_000 + index, Role.SERVER, 0);
+      server.slotCount = 1;
+      server.update = new HoldingsUpdate(0, 1, true, List.of(library));
+      refusedCount += server.sendHeartbeat().refusal() == null ? 0 : 1;
+      server.sendHeartbeat();
+    }
+
+    long heapBytes = (1_500L - refusedCount) * 2 * TitleSet.computeEncodedLength(40_000);
+    assertThat(heapBytes).isBetween(share.heapBytes() / 2, share.heapBytes());
+    assertThat(fixture.findSourceId(0, 5)).isPositive();
+    IntStream.range(0, 3_000).forEach(_ -> fixture.addViewer(0).requestList(Purpose.JOIN, 5));
+    assertThat(
+            heapBytes
+                + (long) fixture.shard.getStatistics().memberCount() * ShardCapacity.MEMBER_BYTES)
+        .isLessThan(share.heapBytes());
   }
 
   @Test

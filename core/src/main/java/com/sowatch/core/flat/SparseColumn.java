@@ -20,6 +20,10 @@ public final class SparseColumn<T> {
     return rows.get(row, presence) ? valuesByRow.get(row) : null;
   }
 
+  public int getCount() {
+    return valuesByRow.size();
+  }
+
   public T getOrAdd(int row, Supplier<T> factory) {
     T value = get(row);
     if (value == null) {

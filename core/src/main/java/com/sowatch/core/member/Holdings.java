@@ -56,6 +56,8 @@ public final class Holdings {
   private final RetentionEpoch epoch;
   private final SparseColumn<TitleSet> titleSets;
   private long totalRangeCount;
+  private long totalTitleSetBytes;
+  private int maxTitleSetBytes;
 
   public Holdings(Rows rows, Members members, RecordWriter writer, RetentionEpoch epoch) {
     this.rows = rows;
@@ -68,6 +70,19 @@ public final class Holdings {
   /** Returns the ranges in all peers' records. */
   public long getTotalRangeCount() {
     return totalRangeCount;
+  }
+
+  /** Returns the encoded length of all servers' titles. */
+  public long getTotalTitleSetBytes() {
+    return totalTitleSetBytes;
+  }
+
+  /**
+   * Returns that length if every server had the largest set of this term. A fleet that starts at
+   * once becomes known before it has reported its titles.
+   */
+  public long projectTitleSetBytes() {
+    return (long) titleSets.getCount() * maxTitleSetBytes;
   }
 
   public boolean hasRecord(int member) {
@@ -187,8 +202,9 @@ public final class Holdings {
     setSequence(server, incarnation, update.sequence());
     TitleSet previousTitles = update.baseSequence() == 0 ? null : titleSets.get(server);
     TitleSet titles = previousTitles == null ? new TitleSet() : previousTitles;
-    titleSets.set(server, titles);
+    removeTitles(server);
     update.holdings().forEach(titles::replaceHolding);
+    addTitles(server, titles);
     if (previousTitles == null) {
       titles.encode(startRecord(server, titles.getEncodedLength()));
       return;
@@ -224,6 +240,7 @@ public final class Holdings {
       writer.deleteRecord(ShardTable.Kind.SOURCE, members.getPeerId(member));
     }
     resizeRanges(member, 0);
+    removeTitles(member);
     rows.set(member, HAS_RECORD, false);
     rows.set(member, IS_BANNED, false);
     rows.set(member, SEQUENCE, 0);
@@ -237,12 +254,26 @@ public final class Holdings {
     rows.set(source, IS_BANNED, (flags & BANNED_FLAG) != 0);
     setSequence(source, value.getLong(), value.getLong());
     if (members.isServer(source)) {
-      titleSets.set(source, TitleSet.decode(value));
+      addTitles(source, TitleSet.decode(value));
       return;
     }
     resizeRanges(source, value.remaining() / Long.BYTES);
     for (int i = 0; i < getRangeCount(source); i++) {
       rows.set(source, RANGES, i, value.getLong());
+    }
+  }
+
+  private void addTitles(int server, TitleSet titles) {
+    titleSets.set(server, titles);
+    totalTitleSetBytes += titles.getEncodedLength();
+    maxTitleSetBytes = Math.max(maxTitleSetBytes, titles.getEncodedLength());
+  }
+
+  private void removeTitles(int member) {
+    TitleSet titles = titleSets.get(member);
+    if (titles != null) {
+      totalTitleSetBytes -= titles.getEncodedLength();
+      titleSets.set(member, null);
     }
   }
 

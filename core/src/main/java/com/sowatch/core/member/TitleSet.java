@@ -26,6 +26,11 @@ public final class TitleSet {
   /** The result of {@link #countTitles}, which every status reads for each server; or -1. */
   private int cachedTitleCount = -1;
 
+  /** Returns the encoded length of a set with titles in every scope of {@code titleCount} ids. */
+  public static long computeEncodedLength(int titleCount) {
+    return (long) Math.ceilDiv(titleCount, Limits.TITLES_PER_SCOPE) * BLOCK_BYTES;
+  }
+
   /** Reads what {@link #encode} wrote, which is all that remains of {@code input}. */
   static TitleSet decode(ByteBuffer input) {
     TitleSet set = new TitleSet();

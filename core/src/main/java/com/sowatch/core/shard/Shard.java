@@ -184,8 +184,9 @@ public final class Shard {
     long stateBytes = limiter.updateLimits(capacity, hasDemand);
     if (known == NONE
         && (members.isFull(sender.getRole())
-            || (sender.getRole() != Role.SERVER
-                && stateBytes >= capacity.getMaxAdmissionBytes(hasDemand)))) {
+            || (sender.getRole() == Role.SERVER
+                ? !limiter.hasRoomForServer()
+                : stateBytes >= capacity.getMaxAdmissionBytes(hasDemand)))) {
       int retryMs = exchange.wakeShardId() == null ? 5_000 : DORMANT_RETRY_MS;
       return Reply.refuse(exchange, new Refusal(RefusalReason.OVERLOADED, retryMs), null);
     }
@@ -367,7 +368,7 @@ public final class Shard {
   }
 
   public void setCapacity(ShardCapacity newCapacity) {
-    capacity = newCapacity;
+    capacity = limiter.divideShare(newCapacity);
   }
 
   /** See {@link HeartbeatScheduler#setQueueMs}. */

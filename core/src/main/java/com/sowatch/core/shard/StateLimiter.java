@@ -17,6 +17,8 @@ final class StateLimiter {
   /** See {@link ShardCapacity#computeFormerHeapBytes}. An earlier leader's share is unknown. */
   private long formerHeapBytes = Long.MAX_VALUE;
 
+  private long maxTitleSetBytes = Long.MAX_VALUE;
+
   StateLimiter(
       MemberTables tables,
       HoldingsUpdater updater,
@@ -28,6 +30,16 @@ final class StateLimiter {
     this.swarms = swarms;
     this.ledger = ledger;
     this.caches = caches;
+  }
+
+  /** Takes the servers' titles from the shard's {@code share}, and returns the rest. */
+  ShardCapacity divideShare(ShardCapacity share) {
+    maxTitleSetBytes = share.getMaxTitleSetBytes();
+    return share.deductTitleSets(tables.holdings.getTotalTitleSetBytes());
+  }
+
+  boolean hasRoomForServer() {
+    return tables.holdings.projectTitleSetBytes() <= maxTitleSetBytes;
   }
 
   /**

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import com.sowatch.core.ranking.ServerState;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.io.Json;
+import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,7 +20,7 @@ import java.util.function.LongPredicate;
  * minutes and at an election, which would make a dead fleet look like none.
  */
 record ServerRegistry(ControlStore store) {
-  static final String KEY_PREFIX = "servers/";
+  static final String KEY_PREFIX = ControlPlane.SERVER_KEY_PREFIX;
   private static final Duration RETENTION = Duration.ofDays(7);
   private static final int MAX_WRITE_COUNT = 1_000;
 

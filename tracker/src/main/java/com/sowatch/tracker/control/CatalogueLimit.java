@@ -4,7 +4,7 @@ import com.sowatch.http.HttpError;
 import com.sowatch.tracker.heap.HeapBudget;
 import java.io.UncheckedIOException;
 
-/** Keeps registrations from growing the control table beyond its share of the heap. */
+/** Keeps the catalogue, and the shards' copies of the servers' titles, within the heap. */
 record CatalogueLimit(ControlStore store, HeapBudget budget) {
   /** Throws an {@link UncheckedIOException} with a 413 if the table has no room for a new title. */
   void checkRoom() {
@@ -15,6 +15,24 @@ record CatalogueLimit(ControlStore store, HeapBudget budget) {
               ("the catalogue is full: with its deleted titles it takes %d MiB of this tracker's"
                       + " heap of %d MiB; raise -Xmx on every tracker to add titles")
                   .formatted(store.estimateHeapBytes() >> 20, budget.heapBytes() >> 20)));
+    }
+  }
+
+  /**
+   * Throws an {@link IllegalArgumentException} if the servers' titles do not fit {@code layout}.
+   */
+  void checkShards(Layout layout) {
+    int serverCount = store.getValues(ControlPlane.SERVER_KEY_PREFIX).size();
+    int titleCount = store.getCatalogueIndex().listRecords().size();
+    long maxCount = budget.computeMaxReplicaCount(serverCount, titleCount);
+    long replicaCount =
+        layout.getMemberIds().stream().mapToLong(layout::countShards).max().orElse(0);
+    if (replicaCount > maxCount) {
+      throw new IllegalArgumentException(
+          ("a tracker would have %d replicas, but with %d servers and %d titles its heap of %d MiB"
+                  + " holds %d; add trackers, or raise -Xmx on every tracker")
+              .formatted(
+                  replicaCount, serverCount, titleCount, budget.heapBytes() >> 20, maxCount));
     }
   }
 }

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class ControlPlane implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
   public static final String LAYOUT_KEY = "layout";
+  public static final String SERVER_KEY_PREFIX = "servers/";
   public static final String UNINITIALIZED_PROBLEM =
       "this tracker is empty and has found no cluster to join; run `sowatch cluster init` for a new"
           + " cluster, or `sowatch cluster init --from BACKUP` if every tracker was lost";

@@ -10,6 +10,7 @@ import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.replication.ReplicationException;
+import com.sowatch.tracker.heap.HeapBudget;
 import com.sowatch.tracker.map.ControlMapCluster;
 import java.time.Duration;
 import java.time.Instant;
@@ -55,7 +56,16 @@ public final class Operations {
     ClusterView view = control.collectView();
     return control
         .getLayout()
-        .updateValue(guard, "shard-count", layout -> addShards(layout, shardCount, view))
+        .updateValue(
+            guard,
+            "shard-count",
+            layout -> {
+              Layout grown = addShards(layout, shardCount, view);
+              if (shardCount > layout.getShards().size()) {
+                new CatalogueLimit(control.getStore(), HeapBudget.PROCESS).checkShards(grown);
+              }
+              return grown;
+            })
         .getShards()
         .size();
   }

@@ -2,6 +2,7 @@ package com.sowatch.tracker.heap;
 
 import com.google.common.primitives.Longs;
 import com.sowatch.core.ShardCapacity;
+import com.sowatch.core.member.TitleSet;
 import com.sowatch.http.HttpCall;
 
 /**
@@ -39,6 +40,18 @@ public record HeapBudget(long heapBytes) {
   /** Returns the size of the control table from which new titles are refused. */
   public long getMaxTableBytes() {
     return Math.clamp(SMALL_HEAP_TABLE_BYTES, heapBytes / 3, heapBytes / 2);
+  }
+
+  /**
+   * Returns the most replicas whose servers' titles fit in half of the heap. Every shard has all
+   * servers, each with up to {@code titleCount} titles.
+   */
+  public long computeMaxReplicaCount(int serverCount, int titleCount) {
+    long replicaBytes =
+        ShardCapacity.TITLE_SET_COPY_COUNT
+            * TitleSet.computeEncodedLength(titleCount)
+            * serverCount;
+    return heapBytes / 2 / Math.max(1, replicaBytes);
   }
 
   /** Returns the limit of the signed and encoded title records that are kept for followers. */

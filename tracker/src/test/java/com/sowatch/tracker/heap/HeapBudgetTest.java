@@ -18,6 +18,13 @@ class HeapBudgetTest {
     assertThat(new HeapBudget(512 << 20).getMaxTableBytes()).isGreaterThan(40_000 * 5_000L);
   }
 
+  @Test
+  void plannedFleetLimitsTheReplicasOnlyOfASmallHeap() {
+    assertThat(new HeapBudget(2L << 30).computeMaxReplicaCount(3_000, 40_000)).isEqualTo(31);
+    assertThat(new HeapBudget(6L << 30).computeMaxReplicaCount(3_000, 40_000)).isGreaterThan(64);
+    assertThat(new HeapBudget(256 << 20).computeMaxReplicaCount(0, 0)).isGreaterThan(64);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {2L << 30, 2_765L << 20, 6L << 30, 64L << 30})
   void partsAtTheirLimitsAddUpToLessThanTheHeap(long heapBytes) {
