@@ -12,6 +12,8 @@ info:
 
     A read of titles or policy has every write that was acknowledged before it, or gets 503.
     With `allow_stale`, a tracker answers from its own copy instead.
+
+    A busy tracker answers 503 with `Retry-After`. It drops a read or a poll whose client has closed its half of the connection.
 servers:
   - url: http://127.0.0.1:7402
 security:
