@@ -43,3 +43,17 @@ A page from a tracker without a control leader used to void the whole download. 
 | 92c502a9 | 24 after 240 s | 12 MB |
 | This design | All after about 63 s | About 450 MB |
 | The same, while other tests left the model 29% of its core | 732 after 240 s, and the test failed. `status` answered | 50 MB |
+
+With 3,000 such followers and uplinks of 1 Gbit/s, `control/revocation_polls_exhaust_heap` gave all of them the list of revocations, and spread them 1,686, 784 and 530 over the trackers.
+In `control/library_import_beside_fleet`, 1,500 followed the registration of 20,000 titles. No poll timed out, a batch took at most 2.7 s, and the status at most 1.5 s. Each figure is from one run.
+
+## Other costs that grow with the catalogue
+
+| Where | Outcome |
+|---|---|
+| The ids of all withdrawn and deleted titles, for a server whose credential is rejected | No longer copied for each request, and above 5,000 they need a slot |
+| The withdrawn titles of a divergence, in every poll | They count toward a large answer |
+| Locating a title on an origin copied the list of all servers, under the table's lock | It stops at the first |
+| Changes by datagram | [Withdrawals overtake them](bugs/withdrawal-backlog.md) |
+| `status`, the policy and the lists of titles | One pass for each request of an operator. Unchanged |
+| The shards' content tags and log of states | One pass after a write, off the requests' path. Unchanged |

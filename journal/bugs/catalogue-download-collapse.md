@@ -10,4 +10,4 @@ Found by a model testing the limits, with 40,000 titles and 500 modelled servers
 
 **Cost.** Up to 1/64 of the heap for encoded records. A client of the admin API that closes its half of the connection after a read or a poll can get 503.
 
-**Tests.** `FollowerLoadTest`, `DownloadLimiterTest`, `CatalogueDownloaderTest`, `PollBackoffTest`, `control/catalogue_downloads_collapse` and `control/runbook_at_full_size`.
+**Tests.** `FollowerLoadTest`, `DownloadLimiterTest`, `CatalogueDownloaderTest`, `PollBackoffTest`, `control/catalogue_downloads_collapse`, `control/library_import_beside_fleet` and `control/runbook_at_full_size`.
