@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.commons.io.FileUtils;
@@ -39,6 +41,12 @@ public final class WatermarkDirectory implements AutoCloseable {
       PosixFilePermissions.fromString("rwx------");
   private static final String LINK_SUFFIX = ".link";
 
+  /**
+   * Closing any descriptor of a file drops the process's POSIX lock, so never open it twice.
+   * Guarded by the class.
+   */
+  private static final Set<Path> LOCKED_DIRECTORIES = new HashSet<>();
+
   private final Path directory;
 
   /** Null if shared memory is unusable. */
@@ -56,7 +64,7 @@ public final class WatermarkDirectory implements AutoCloseable {
   }
 
   /** Without usable shared memory, the result stores nothing, as if every start were a reboot. */
-  static WatermarkDirectory open(Path dataDirectory) {
+  static synchronized WatermarkDirectory open(Path dataDirectory) {
     Path directory = getPath(dataDirectory);
     FileChannel lockFile = null;
     try {
@@ -71,6 +79,7 @@ public final class WatermarkDirectory implements AutoCloseable {
       if (lockFile.tryLock() == null) {
         throw new IOException("another process uses it");
       }
+      LOCKED_DIRECTORIES.add(directory);
       return new WatermarkDirectory(directory, lockFile);
     } catch (IOException | UnsupportedOperationException e) {
       IOUtils.closeQuietly(lockFile);
@@ -88,7 +97,10 @@ public final class WatermarkDirectory implements AutoCloseable {
 
   @Override
   public void close() {
-    IOUtils.closeQuietly(lockFile);
+    synchronized (WatermarkDirectory.class) {
+      IOUtils.closeQuietly(lockFile);
+      LOCKED_DIRECTORIES.remove(directory);
+    }
   }
 
   /** Any user can create files in shared memory, and a forged watermark could lose entries. */
@@ -110,11 +122,24 @@ public final class WatermarkDirectory implements AutoCloseable {
     try (DirectoryStream<Path> links =
         Files.newDirectoryStream(USER_DIRECTORY, "*" + LINK_SUFFIX)) {
       for (Path link : links) {
-        if (Files.notExists(link)) {
-          FileUtils.deleteQuietly(Path.of(link.toString().replace(LINK_SUFFIX, "")).toFile());
+        Path directory = Path.of(link.toString().replace(LINK_SUFFIX, ""));
+        if (!isLocked(directory) && Files.notExists(link)) {
+          FileUtils.deleteQuietly(directory.toFile());
           Files.deleteIfExists(link);
         }
       }
+    }
+  }
+
+  /** The data directory of a running process may be in another mount namespace, or hang. */
+  private static boolean isLocked(Path directory) throws IOException {
+    if (LOCKED_DIRECTORIES.contains(directory)) {
+      return true;
+    }
+    try (FileChannel file = FileChannel.open(directory.resolve("lock"), WRITE)) {
+      return file.tryLock() == null;
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 }
