@@ -49,6 +49,9 @@ export class StaleError extends SowatchError {}
 const REQUEST_TIMEOUT_MS = 10_000;
 const TOKEN_TIMEOUT_MS = 5_000;
 
+/** A request without a token is refused, and the user may be signing in. */
+const FIRST_TOKEN_TIMEOUT_MS = 600_000;
+
 export class AccountClient {
   private token: string | undefined;
 
@@ -108,8 +111,9 @@ export class AccountClient {
   private async updateToken(isRejected: boolean): Promise<void> {
     const { getToken } = this.settings;
     if (getToken) {
-      const token = Promise.resolve(isRejected).then(getToken);
-      this.token = (await limitWait(token, TOKEN_TIMEOUT_MS).catch(() => undefined)) ?? this.token;
+      const update = async () => (this.token = (await getToken(isRejected)) || this.token);
+      const timeoutMs = this.token ? TOKEN_TIMEOUT_MS : FIRST_TOKEN_TIMEOUT_MS;
+      await limitWait(update(), timeoutMs).catch(() => undefined);
     }
   }
 

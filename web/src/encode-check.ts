@@ -17,8 +17,11 @@ interface BypassedRequest extends Pick<ReadRequest, "offset" | "endOffset"> {
  * takes over only if no playlist redirects, and all that the player has loaded equals the title's.
  */
 export class EncodeCheck {
-  /** What the player has loaded by itself since the entry, until a segment comes from Sowatch. */
+  /** What the player has loaded by itself, until a segment comes from Sowatch again. */
   private requests: Map<string, BypassedRequest> | undefined;
+
+  /** Whether those include the entry. Otherwise the player is known to have the title's encode. */
+  private hasEntry = false;
 
   private mismatch: SowatchError | undefined;
 
@@ -31,13 +34,18 @@ export class EncodeCheck {
 
   recordBypass(url: URL, { offset, endOffset }: ReadRequest): void {
     if (this.urls.isEntry(url)) {
-      this.requests = new Map();
+      this.requests = undefined;
+      this.hasEntry = true;
     }
-    this.requests?.set(`${offset} ${url.href}`, { url, offset, endOffset });
+    (this.requests ??= new Map()).set(`${offset} ${url.href}`, { url, offset, endOffset });
   }
 
+  /** Has no effect if another request has been bypassed since the check. */
   recordTakeover(): void {
-    this.requests = undefined;
+    if (!this.requests?.size) {
+      this.requests = undefined;
+      this.hasEntry = false;
+    }
   }
 
   /** Throws unless the player may get the title's bytes for `request`. */
@@ -47,7 +55,7 @@ export class EncodeCheck {
       const file = urls.findFile(url);
       const isPlaylist = file?.tailLength === 0;
       // An origin has the title's segments, but publishing may have rewritten its playlists.
-      const isCompared = !urls.isEntryAnOrigin;
+      const isCompared = this.hasEntry && !urls.isEntryAnOrigin;
       if (file && (isPlaylist || isCompared) && !this.mismatch) {
         const failure = new SowatchError("unavailable", `cannot compare ${file.path} at url`);
         if (!isPlaylist && requests.size > MAX_SEGMENT_COUNT) {

@@ -129,6 +129,22 @@ describe("the grant", { concurrency: TEST_CONCURRENCY }, () => {
     await retryUntil("the undo", ({ state }) => state === "active");
   });
 
+  it("waits for a first token that takes longer than a later one may", async (test) => {
+    const account = new AccountProxy(testbed);
+    const tab = await openTab(test);
+    await startSowatch(tab, { title: "film" });
+
+    await tab.page.evaluate((accountUrl) => {
+      window.sowatch.close();
+      const getToken = () =>
+        new Promise((resolve) => setTimeout(resolve, 6_000)).then(() => (window.token = "token"));
+      window.createSowatch({ accountUrl, title: "film", getToken });
+    }, account.url);
+
+    await waitUntil("a request for a credential", () => account.countRequests("credentials") > 0);
+    assert.equal(await tab.page.evaluate(() => window.token), "token");
+  });
+
   it("ends at the 410 of a server, if nothing else is reachable", async (test) => {
     const { account, tab } = await playThroughProxy(test, "server-only", blockGateways);
     account.findAnswer = () => ({ status: 503 });

@@ -413,6 +413,33 @@ describe("a player", { concurrency: TEST_CONCURRENCY }, () => {
     await tab.waitFor("the player's error", ({ errors }) => errors.length > 0);
   });
 
+  it("stays bypassed after it has loaded a rendition's playlist that redirects", async (test) => {
+    const { site } = testbed;
+    site.directoriesByName.variants = locateTitle("nested");
+    site.directoriesByName["variant-edge"] = locateTitle("first");
+    site.handlersByName.variants = (_, response) =>
+      response.writeHead(302, { Location: formatOriginUrl("variant-edge") }).end();
+    const account = new AccountProxy(testbed);
+    const tab = await openTab(test);
+    const url = formatOriginUrl("variants");
+    await startSowatch(tab, { title: "nested", url, accountUrl: account.url, sharing: "off" });
+    await tab.waitForState("active");
+    await tab.playWithHls({ autoStartLoad: false, maxMaxBufferLength: 8 });
+    await waitUntil("the entry", () => tab.page.evaluate(() => window.hls.levels.length > 0));
+    let endOutage;
+    const outage = new Promise((resolve) => (endOutage = resolve));
+    account.findAnswer = () => outage;
+    await tab.simulateSleep();
+    await tab.page.evaluate(() => window.hls.startLoad());
+    await tab.waitFor("a segment from url", ({ loads }) => loads.length > 0);
+
+    endOutage();
+    await tab.waitFor("the join", ({ listEvents }) => listEvents("join").length > 1);
+    await tab.seek(100);
+
+    assert.equal((await tab.playFor(0.5)).state, "bypassed");
+  });
+
   for (const file of ["index.m3u8", "nested/index.m3u8"]) {
     it(`gets the playlist ${file} if the paths of two end its url`, async (test) => {
       const tab = await openTitle(test, "nested", formatOriginUrl("nested", file));
