@@ -504,7 +504,6 @@ class RecoveryTest extends ClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("damaged-identity")
   void nodeStartsWithBothIdentityFilesDamaged() throws Exception {
     cluster.startNodes(1);
     cluster.stopNodes(1);

@@ -550,7 +550,7 @@ class ServerOperationTest {
         Tracker.start(ConfigLoader.loadConfig(file, TrackerConfig.ROLE, TrackerConfig.class));
     single.runner.runCommand(
         Stream.concat(Stream.of("cluster", "init"), Stream.of(options)).toArray());
-    single.waitUntilReady();
+    single.waitForTrackers();
   }
 
   private void installForeignCredential() throws IOException {

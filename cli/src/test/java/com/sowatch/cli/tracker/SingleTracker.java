@@ -1,6 +1,7 @@
 package com.sowatch.cli.tracker;
 
 import static com.sowatch.cli.CommandRunner.runLocal;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
@@ -151,6 +152,15 @@ final class SingleTracker implements AutoCloseable {
       tracker.close();
       tracker = null;
     }
+  }
+
+  /** Unlike {@link #waitUntilReady}, accepts titles whose servers are down, as after a restore. */
+  void waitForTrackers() {
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .untilAsserted(() ->
+            assertThat(runner.tryCommand("status", "--json").output())
+                .containsPattern("\"are_trackers_ready\" ?: true"));
   }
 
   void waitUntilReady() {

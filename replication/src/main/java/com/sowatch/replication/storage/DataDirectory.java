@@ -30,11 +30,13 @@ import org.slf4j.LoggerFactory;
  * groups/ID/             see {@link ReplicaStorage}
  * groups/ID.discarded    marks that this node once deleted or set aside data of the group
  * groups/ID.corrupt/     the latest data that failed verification, kept for inspection
+ * unidentified-N/        what the directory had when both identity files were damaged
  * </pre>
  */
 public final class DataDirectory implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final int FORMAT_VERSION = 1;
+  private static final String UNIDENTIFIED_PREFIX = "unidentified-";
   private static final int WRITE_AHEAD_FILE_BYTES = 8 << 20;
 
   /** Closing any descriptor of a file drops the process's POSIX lock, so never open it twice. */
@@ -155,10 +157,37 @@ public final class DataDirectory implements AutoCloseable {
     return groupsDirectory.resolve(groupId + ".corrupt");
   }
 
+  private static boolean isUnidentifiable(Path file) throws IOException {
+    return Files.exists(file)
+        && !Files.readString(file, ISO_8859_1).matches("(?s)format [0-9]+,.*");
+  }
+
+  /** The files may be another cluster's, so they are neither used nor deleted. */
+  private void setDirectoryAside() throws IOException {
+    Path target = Files.createTempDirectory(root, UNIDENTIFIED_PREFIX);
+    LOGGER.error(
+        "Both identity files are damaged. Moving the data to {} and recovering from the other"
+            + " members.",
+        target);
+    try (Stream<Path> paths = Files.list(root)) {
+      // The identity is last, so that the next start completes an interrupted move.
+      for (Path path : paths.toList()) {
+        String name = path.getFileName().toString();
+        if (name.equals("groups") || name.startsWith("write-ahead-")) {
+          DurableFiles.move(path, target.resolve(name));
+        }
+      }
+    }
+    DurableFiles.move(root.resolve("identity"), target.resolve("identity"));
+  }
+
   private void bindIdentity(String expected) throws IOException {
     Path file = root.resolve("identity");
     Path copy = root.resolve("identity.copy");
     byte[] content = (expected + "\n").getBytes(ISO_8859_1);
+    if (isUnidentifiable(file) && isUnidentifiable(copy)) {
+      setDirectoryAside();
+    }
     boolean isCopyIntact = Files.exists(copy) && Arrays.equals(Files.readAllBytes(copy), content);
     if (!Files.exists(file)) {
       if (Files.exists(groupsDirectory)) {

@@ -1,5 +1,6 @@
 package com.sowatch.replication.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
@@ -10,6 +11,23 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {
   @TempDir Path directory;
+
+  @Test
+  void dataWithoutAnIntactIdentityIsNeitherUsedNorDeleted() throws IOException {
+    DataDirectory.open(directory, "main", 1).close();
+    Files.writeString(
+        Files.createDirectory(directory.resolve("groups/shard-0")).resolve("log"), "entry");
+    Files.write(directory.resolve("identity"), new byte[8]);
+    Files.write(directory.resolve("identity.copy"), new byte[0]);
+
+    try (var opened = DataDirectory.open(directory, "main", 1)) {
+      assertThat(opened.listGroupIds()).isEmpty();
+    }
+
+    assertThat(directory)
+        .isDirectoryRecursivelyContaining("glob:**/unidentified-*/groups/shard-0/log");
+    assertRefused("staging", 1, "is for \"format 1, cluster main, node 1\"");
+  }
 
   @Test
   void directoryIsLockedWhileOpen() throws IOException {
