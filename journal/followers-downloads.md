@@ -45,7 +45,7 @@ A page from a tracker without a control leader used to void the whole download. 
 | The same, while other tests left the model 29% of its core | 732 after 240 s, and the test failed. `status` answered | 50 MB |
 
 With 3,000 such followers and uplinks of 1 Gbit/s, `control/revocation_polls_exhaust_heap` gave all of them the list of revocations, and spread them 1,686, 784 and 530 over the trackers.
-In `control/library_import_beside_fleet`, 1,500 followed the registration of 20,000 titles. No poll timed out, a batch took at most 2.7 s, and the status at most 1.5 s. Each figure is from one run.
+In `control/library_import_beside_fleet`, 1,500 followed the registration of 20,000 titles. No poll timed out, a batch took at most 2.7 s, and the status at most 1.5 s. Before the fix, 9 of the 40 batches or their reads failed, and the run was stopped after 400 s. Each figure is from one run.
 
 ## Other costs that grow with the catalogue
 

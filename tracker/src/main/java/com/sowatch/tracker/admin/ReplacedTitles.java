@@ -136,10 +136,18 @@ public final class ReplacedTitles {
   }
 
   private void saveServedSuccessors() throws InterruptedException {
+    // Locations add any title meanwhile, and every follower downloads a mark.
+    List<TitleRecord> records = List.copyOf(locatedRecords);
     Set<String> names = groupReplacedRecords().keySet();
-    locatedRecords.removeIf(record -> !names.contains(record.entry().name()));
-    for (List<TitleRecord> batch :
-        Lists.partition(List.copyOf(locatedRecords), SignedTitleRecord.MAX_BATCH_SIZE)) {
+    List<TitleRecord> successors = new ArrayList<>();
+    for (TitleRecord record : records) {
+      if (names.contains(record.entry().name())) {
+        successors.add(record);
+      } else {
+        locatedRecords.remove(record);
+      }
+    }
+    for (List<TitleRecord> batch : Lists.partition(successors, SignedTitleRecord.MAX_BATCH_SIZE)) {
       catalogue.markServed(batch);
       batch.forEach(locatedRecords::remove);
     }
