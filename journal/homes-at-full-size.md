@@ -105,3 +105,6 @@ They carried the steady load, the crowd and the first loss for a minute, with up
 
 ## Promises that were restated
 H4: intervals with an offer can be 13 or 20 s. C25: a dormant peer renews within 295 s. C16: the usual joins pass for a minute after a measured capacity has fallen. C11: `DEFERRED` can answer a join. V22: clients' timeouts. The 15 s and 5 s of the fourth promise are unchanged.
+
+## After the fixes that followed
+**Question.** The heap's budget, the reports' deduplication, the balancer's targets and the moves of idle peers have changed since. Does `homes-zone-12` still meet the gate, and are holdings intact after a zone's loss that comes before its audit? One run on the same 36 machines answers that.
