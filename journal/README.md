@@ -79,6 +79,12 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A shard's time on `homes`](search-time.md)
 - [Trackers on starved machines](starved-trackers.md)
 - [Fewer exchanges behind home routers](woken-links.md)
+- [Followers' downloads under load](followers-downloads.md)
+- [Followers' copies of the policy](policy-copies.md)
+- [Counting a repeated viewing report once](report-deduplication.md)
+- [The gaps of a savings report](report-gaps.md)
+- [Promises that the manual had lost, and its contradictions](restated-promises.md)
+- [The runbook's procedures at the planned sizes](runbook-at-full-size.md)
 
 ## Viewers and servers
 
@@ -194,27 +200,23 @@ One file for each design decision: the problem, every option with its numbers, a
 - [`homes` with 2M viewers on twelve trackers](homes-at-full-size.md)
 - [An audit of the work on speed](audit-speed-work.md)
 - [92c502a9 against the work on `homes`, with 500,000 viewers](speed-comparison.md)
+- [An audit of the trackers' core, the upgrade and restores](audit-core-and-upgrade.md)
+- [Testing the clients after the speed work](testing-clients-after-speed-work.md)
+- [Testing the limits after the work on speed](testing-limits-after-speed-work.md)
 
 ## Bugs
 
 ### Open
 
+- [late-https: a playing viewer turns to HTTPS only after 10 to 23 s](bugs/late-https.md)
 - [reply-policer: a policer outside the machine that drops replies causes a lasting collapse](bugs/reply-policer.md)
 - [drill-policy: a server from a test cluster turns production's peers off](bugs/drill-policy.md)
 - [released-viewer-withdrawal: a viewer of release 0.4.0 with an invalid token missed a withdrawal](bugs/released-viewer-withdrawal.md)
-- [snapshot-change-timeout: a snapshot that takes over a minute never arrives](bugs/snapshot-change-timeout.md)
 - [browser-redirects: a page follows an origin's redirect to any host](bugs/browser-redirects.md)
-- [bypass-mixes-encodes: a page gets a new encode's segments under the old playlist](bugs/bypass-mixes-encodes.md)
-- [damaged-identity: a tracker does not start if both of its identity files are damaged](bugs/damaged-identity.md)
-- [emptied-shard: a shard whose three trackers return from a lost history is emptied](bugs/emptied-shard.md)
 - [forced-recovery-loss: `node recover` loses what only the lost trackers had](bugs/forced-recovery-loss.md)
 - [leftover-writes: trackers that still run after a restore acknowledge writes that are then dropped](bugs/leftover-writes.md)
 - [lost-policy: a restore or a rollback loses writes to the policy and the maps, and turns peers on](bugs/lost-policy.md)
-- [lost-undo: a restore revoked a user again, silently](bugs/lost-undo.md)
 - [memory-rollback: a rollback of trackers with their memory lets a lost request overwrite later writes](bugs/memory-rollback.md)
-- [repair-needs-second-copy: a server that has filled its disk never replaces a damaged title](bugs/repair-needs-second-copy.md)
-- [reserved-seed: a seed joins a leftover tracker during `cluster init`](bugs/reserved-seed.md)
-- [returned-revocation: a returning server revokes a user again after an acknowledged undo](bugs/returned-revocation.md)
 - [reused-id-holdings: a peer is listed for content that it lacks](bugs/reused-id-holdings.md)
 - [small-origin-files: one subtitle segment costs hundreds of requests to the origin](bugs/small-origin-files.md)
 - [stored-query: a published URL's query reaches backups, viewers and an error message](bugs/stored-query.md)
@@ -238,7 +240,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
-- [tracker-clock: a tracker whose clock is ahead refuses every viewer and reports ready](bugs/tracker-clock.md)
 - [core-1: holdings reports put every tracker in an OutOfMemoryError restart loop](bugs/core-1.md)
 - [forked-log: a returning replica keeps the log of a lost history](bugs/forked-log.md)
 - [K8: a restore can give lower routing and map versions than clients hold](bugs/K8.md)
@@ -254,11 +255,64 @@ One file for each design decision: the problem, every option with its numbers, a
 - [repeated-requests: repetitions keep an account service overloaded after a pause](bugs/repeated-requests.md)
 - [runbook-4: after a restore, a name goes back to the title that it replaced](bugs/runbook-4.md)
 - [second-format: a second format in a subdirectory is not published](bugs/second-format.md)
-- [jwks-refetch-rate: one user's tokens could open the outage grace for everyone](bugs/jwks-refetch-rate.md)
 - [outage-3: a dead pooled connection blocked descriptors for 20 s](bugs/outage-3.md)
 
 ### Fixed
 
+- [catalogue-download-collapse: after a restore, the followers' downloads never finished](bugs/catalogue-download-collapse.md)
+- [drained-peer-ids: a page without storage used up its user's new peer ids](bugs/drained-peer-ids.md)
+- [entry-suffix: a player got a rendition's playlist in place of the master playlist](bugs/entry-suffix.md)
+- [expiry-refusal: a pass that expired in an outage disabled the fallback](bugs/expiry-refusal.md)
+- [explain-replaced-title: `explain` missed a viewer of a replaced title](bugs/explain-replaced-title.md)
+- [false-stalls: smooth playback was reported as stalls](bugs/false-stalls.md)
+- [gateway-key-missing: with the documented files, a gateway never starts](bugs/gateway-key-missing.md)
+- [gateway-old-urls: after a restore on other addresses, gateways reach no tracker and say that they are ready](bugs/gateway-old-urls.md)
+- [hidden-quorum-refusals: the status page showed 0% refused without a quorum](bugs/hidden-quorum-refusals.md)
+- [hung-peer-threads: a paused tracker made another run out of threads](bugs/hung-peer-threads.md)
+- [idle-peer-not-moved: a peer without a demand stayed in the shard from before a split](bugs/idle-peer-not-moved.md)
+- [inflated-cross-isp: a change of leader inflated the cross-ISP share](bugs/inflated-cross-isp.md)
+- [isolated-exchange-url: a viewer without UDP stayed with a tracker that was cut off](bugs/isolated-exchange-url.md)
+- [isolated-gateway: a page stays on a gateway that reaches no tracker](bugs/isolated-gateway.md)
+- [isolated-shard-policy: `peers off` succeeds while a cut-off shard keeps assigning peers](bugs/isolated-shard-policy.md)
+- [large-frame-stall: one large message stalls all of a tracker's replication](bugs/large-frame-stall.md)
+- [map-reserve-starves-shards: shards lost half of their heap to map versions that did not exist](bugs/map-reserve-starves-shards.md)
+- [masked-server-alerts: a cut-off shard silences the alerts for dead servers and unplayable titles](bugs/masked-server-alerts.md)
+- [mixed-seeds-init: `cluster init` denies a restore that it has made, on seeds of two releases](bugs/mixed-seeds-init.md)
+- [needless-served-marks: locating titles wrote to the catalogue](bugs/needless-served-marks.md)
+- [noisy-viewer-count: three viewers showed as 0 to 11](bugs/noisy-viewer-count.md)
+- [origin-no-wake: a viewer on an origin woke no dormant peer](bugs/origin-no-wake.md)
+- [origin-viewer-not-moved: a viewer on an origin stayed in the shard from before a split](bugs/origin-viewer-not-moved.md)
+- [page-wording: messages on the pages named no cause, or were out of view](bugs/page-wording.md)
+- [pinned-split-merged: the balancer undid an operator's split](bugs/pinned-split-merged.md)
+- [printed-commands: the commands that `cluster up` printed failed when pasted](bugs/printed-commands.md)
+- [read-only-content: under the shipped unit, a server with the documented directory never copies or deletes](bugs/read-only-content.md)
+- [redirected-bypass: a page that was bypassed during playback plays on after a withdrawal](bugs/redirected-bypass.md)
+- [redirected-start: a player that started from a redirecting origin played on after a withdrawal](bugs/redirected-start.md)
+- [refused-foreign-source: a refused instance failed another source in its player](bugs/refused-foreign-source.md)
+- [relabeled-savings: a new label or a second job in Prometheus counted bytes again](bugs/relabeled-savings.md)
+- [renamed-isp-switch: `peers off --isp` ends when the map renames that ISP](bugs/renamed-isp-switch.md)
+- [repeated-read-wait: a wait of 22 s was reported as a startup of 2 s](bugs/repeated-read-wait.md)
+- [restore-hides-down-servers: after a restore, `status` exits with 0 while a title's only server is down](bugs/restore-hides-down-servers.md)
+- [retired-id-silent: `status` is ready with one replica in each group, beside trackers that never join](bugs/retired-id-silent.md)
+- [server-delay-overload: a delay on the servers' path made idle trackers pace every viewer](bugs/server-delay-overload.md)
+- [server-titles-heap: many shards with the planned fleet exhausted the heap](bugs/server-titles-heap.md)
+- [slow-first-token: a page refuses a valid user whose first token takes over 5 s](bugs/slow-first-token.md)
+- [stale-savings-table: the savings table stayed under other options](bugs/stale-savings-table.md)
+- [unnamed-scrape-gap: a report within an outage of Prometheus had 0 bytes and no gap](bugs/unnamed-scrape-gap.md)
+- [untrusted-account-certificate: after every documented step, no page uses Sowatch](bugs/untrusted-account-certificate.md)
+- [whole-period-gap: a long report called its whole period a gap](bugs/whole-period-gap.md)
+- [withdrawal-backlog: a withdrawal waited behind the changes of a whole library](bugs/withdrawal-backlog.md)
+- [withdrawn-bytes: the report lacked the last bytes of a withdrawn or deleted title](bugs/withdrawn-bytes.md)
+- [snapshot-change-timeout: a snapshot that takes over a minute never arrives](bugs/snapshot-change-timeout.md)
+- [bypass-mixes-encodes: a page gets a new encode's segments under the old playlist](bugs/bypass-mixes-encodes.md)
+- [damaged-identity: a tracker does not start if both of its identity files are damaged](bugs/damaged-identity.md)
+- [emptied-shard: a shard whose three trackers return from a lost history is emptied](bugs/emptied-shard.md)
+- [lost-undo: a restore revoked a user again, silently](bugs/lost-undo.md)
+- [repair-needs-second-copy: a server that has filled its disk never replaces a damaged title](bugs/repair-needs-second-copy.md)
+- [reserved-seed: a seed joins a leftover tracker during `cluster init`](bugs/reserved-seed.md)
+- [returned-revocation: a returning server revokes a user again after an acknowledged undo](bugs/returned-revocation.md)
+- [tracker-clock: a tracker whose clock is ahead refuses every viewer and reports ready](bugs/tracker-clock.md)
+- [jwks-refetch-rate: one user's tokens could open the outage grace for everyone](bugs/jwks-refetch-rate.md)
 - [expired-servers: a shard that has not heard its servers says that there is no source](bugs/expired-servers.md)
 - [saturated-shard: the home of a split title refuses thousands of exchanges a second](bugs/saturated-shard.md)
 - [outage-return: after a long outage of all trackers, viewers return to peers about 10 s too late for the gate](bugs/outage-return.md)
