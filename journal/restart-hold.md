@@ -19,6 +19,7 @@ The file needs no sync: only a reboot loses the page cache, and then the record'
 - Another boot counts only with the same machine id, since a volume can move between hosts in seconds.
 - A restored copy of the directory has an old record. The file's change time must therefore be old too. That uses the wall clock, but can only lengthen the hold.
 - The record counts only while the directory itself has not changed since: [relays-2](bugs/relays-2.md).
+- A record of this boot counts only with its marker in `/dev/shm`, which no rollback of a disk restores.
 - Only Linux names its boot. Elsewhere the hold is unchanged.
 
 The simulator gives each restart the bound that the record would prove at worst. A device's earlier sessions count as having ended at the run's start.

@@ -41,7 +41,11 @@ final class CredentialRenewer extends RenewalTask {
 
   /** A new peer id empties {@code cache}, whose title ids may be another cluster's. */
   CredentialRenewer(
-      AccountClient account, StateDirectory state, PieceCache cache, LongSupplier clockMs)
+      AccountClient account,
+      StateDirectory state,
+      PieceCache cache,
+      DiskCalls disk,
+      LongSupplier clockMs)
       throws IOException {
     super("the credential", clockMs);
     this.account = account;
@@ -52,10 +56,18 @@ final class CredentialRenewer extends RenewalTask {
     isRestart = previous != null && previous.token().peerId() == storedPeerId;
     if (previous != null && !isRestart) {
       LOGGER.warn("The account service issued a new peer id; starting with an empty cache");
-      cache.deleteAllTitles();
-      state.writeMapVersion(0);
+      disk.runCall(
+          () -> {
+            cache.deleteAllTitles();
+            state.writeMapVersion(0);
+            return true;
+          },
+          cache::getProgressCount);
     }
-    state.writeCredential(getCredential());
+    disk.runCall(() -> {
+      state.writeCredential(getCredential());
+      return true;
+    });
   }
 
   Credential getCredential() {

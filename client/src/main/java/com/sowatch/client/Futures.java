@@ -16,6 +16,19 @@ import org.jspecify.annotations.Nullable;
 final class Futures {
   private Futures() {}
 
+  /** Keeps the cause's type, by which applications catch it. Throws an unchecked cause. */
+  static IOException unwrapFailure(ExecutionException failure) {
+    if (failure.getCause() instanceof RuntimeException cause) {
+      throw cause;
+    }
+    if (failure.getCause() instanceof Error cause) {
+      throw cause;
+    }
+    return failure.getCause() instanceof IOException cause
+        ? cause
+        : new IOException(failure.getCause());
+  }
+
   /** Waits for {@code future}, and cancels it after a timeout or an interrupt. */
   static <T extends @Nullable Object> T awaitResult(Future<T> future, Duration timeout)
       throws IOException {

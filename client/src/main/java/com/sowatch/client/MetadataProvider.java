@@ -29,6 +29,7 @@ final class MetadataProvider {
   final OriginConnections origins;
   private final Downloader downloader;
   private final PieceCache cache;
+  private final CacheReader cacheReader;
   private final CacheWriter cacheWriter;
   private final Set<CompletableFuture<?>> runningFetches = ConcurrentHashMap.newKeySet();
   private final MetadataFetcher.Preference preference = new MetadataFetcher.Preference();
@@ -39,11 +40,13 @@ final class MetadataProvider {
       Downloader downloader,
       OriginConnections origins,
       PieceCache cache,
+      CacheReader cacheReader,
       CacheWriter cacheWriter) {
     this.origins = origins;
     this.eventLoop = eventLoop;
     this.downloader = downloader;
     this.cache = cache;
+    this.cacheReader = cacheReader;
     this.cacheWriter = cacheWriter;
   }
 
@@ -61,7 +64,7 @@ final class MetadataProvider {
 
   /** It blocks. */
   @Nullable Manifest findCachedManifest(TitleDescriptor descriptor) {
-    Manifest cached = cache.findManifest(descriptor.title().id());
+    Manifest cached = cacheReader.findManifest(descriptor.title().id());
     return cached != null && descriptor.matchesManifest(cached) ? cached : null;
   }
 

@@ -23,7 +23,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The SDK's entry point: one peer, which watches one title at a time and serves its cache to other
@@ -37,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class Viewer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Viewer.class);
+
   private final ViewerBuilder options;
   private final CloseStack resources;
   private final StatisticsRecorder recorder;
@@ -53,7 +58,8 @@ public final class Viewer implements AutoCloseable {
     this.options = options;
     this.resources = resources;
     recorder = new StatisticsRecorder(options.listener);
-    StateDirectory state = resources.push(StateDirectory.open(options.stateDirectory));
+    var disk = new DiskCalls(options.stateDirectory, options.diskTimeoutMs);
+    StateDirectory state = openStateDirectory(disk);
     IoThreads threads =
         options.threads != null ? options.threads : resources.push(new IoThreads(1, 2));
     var address = new InetSocketAddress(options.localAddress, options.uploadPort);
@@ -67,6 +73,7 @@ public final class Viewer implements AutoCloseable {
             options.account,
             state,
             cache,
+            disk,
             new ElapsedClock(MonotonicClock::readMs, options.wallClockMs));
     long incarnation = new SecureRandom().nextLong();
     start =
@@ -102,7 +109,43 @@ public final class Viewer implements AutoCloseable {
   }
 
   static Viewer start(ViewerBuilder options) throws IOException {
-    return CloseStack.createOrClose(resources -> new Viewer(options, resources));
+    var resources = new CloseStack();
+    try {
+      return new Viewer(options, resources);
+    } catch (IOException | RuntimeException e) {
+      closeResources(
+          resources, e instanceof DiskCalls.HungDiskException ? 0 : options.diskTimeoutMs);
+      throw e;
+    }
+  }
+
+  /** A directory that opens after the caller has given up is unlocked again. */
+  private StateDirectory openStateDirectory(DiskCalls disk) throws IOException {
+    var opened = new CompletableFuture<StateDirectory>();
+    resources.<AutoCloseable>push(() -> {
+      if (!opened.cancel(false)) {
+        opened.join().close();
+      }
+    });
+    return disk.runCall(() -> {
+      StateDirectory state = StateDirectory.open(options.stateDirectory);
+      if (!opened.complete(state)) {
+        state.close();
+      }
+      return state;
+    });
+  }
+
+  /** Returns false if that takes over {@code timeoutMs}. It then continues on another thread. */
+  private static boolean closeResources(CloseStack resources, int timeoutMs) {
+    var closed = new CompletableFuture<Boolean>();
+    DaemonThreads.start(
+        "sowatch-close",
+        () -> {
+          resources.close();
+          closed.complete(true);
+        });
+    return closed.completeOnTimeout(false, timeoutMs, TimeUnit.MILLISECONDS).join();
   }
 
   /**
@@ -175,7 +218,10 @@ public final class Viewer implements AutoCloseable {
     return session.diagnostics.collectDiagnostics(getPeerId(), getStatistics());
   }
 
-  /** Leaves the swarms and unlocks the state directory. Do not call it from a listener. */
+  /**
+   * Leaves the swarms and unlocks the state directory. It waits at most 20 s for the disk. Do not
+   * call it from a listener.
+   */
   @Override
   public void close() {
     // A running openTitle holds the monitor for as long as its descriptor and manifest take.
@@ -187,7 +233,9 @@ public final class Viewer implements AutoCloseable {
     session.getMetadataProvider().abortFetches();
     synchronized (this) {
       closeTitle();
-      resources.close();
+      if (!closeResources(resources, options.diskTimeoutMs)) {
+        LOGGER.warn("{} stays locked until its disk answers", options.stateDirectory);
+      }
     }
   }
 
@@ -211,14 +259,7 @@ public final class Viewer implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while fetching the descriptor");
     } catch (ExecutionException e) {
-      // Applications catch the account client's exceptions by their types.
-      if (e.getCause() instanceof RuntimeException cause) {
-        throw cause;
-      }
-      if (e.getCause() instanceof Error cause) {
-        throw cause;
-      }
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+      throw Futures.unwrapFailure(e);
     }
   }
 

@@ -45,6 +45,9 @@ public final class ViewerBuilder {
 
   LongSupplier wallClockMs = System::currentTimeMillis;
 
+  /** For a start and a close, which cannot do without the disk. */
+  int diskTimeoutMs = 20_000;
+
   ViewerBuilder(AccountClient account, Path stateDirectory) {
     this.account = account;
     this.stateDirectory = stateDirectory;

@@ -27,7 +27,6 @@ import com.sowatch.source.http.PieceServer;
 import com.sowatch.source.http.PieceStore;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.net.FallbackTransport;
-import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.net.ReplyListener;
 import com.sowatch.source.runtime.AgentDriver;
 import com.sowatch.source.runtime.MonotonicClock;
@@ -42,8 +41,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Connects a {@link ViewerAgent} to the network and the disk. Its state belongs to one event loop;
@@ -55,8 +52,6 @@ final class ViewerSession
         PieceTransfers.Receiver,
         PieceStore,
         ReplyListener {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ViewerSession.class);
-
   final DiagnosticsCollector diagnostics;
   private final ViewerBuilder options;
   private final StateWriter stateWriter;
@@ -66,6 +61,7 @@ final class ViewerSession
   private final EventLoop eventLoop;
   private final AgentDriver driver;
   private final PieceInventory inventory = new PieceInventory(Integer.MAX_VALUE);
+  private final CacheReader cacheReader;
   private final CacheWriter cacheWriter;
   private final Downloader downloader;
   private final MetadataProvider metadataProvider;
@@ -79,7 +75,6 @@ final class ViewerSession
   private final CopyGrants copyGrants;
   private final FallbackTransport transport;
   private final TrackerTransport agentTransport;
-  private final LogThrottle damageThrottle = new LogThrottle();
   private volatile double downlinkLimitBytesPerMs = Double.POSITIVE_INFINITY;
   private final SilenceTimer silenceTimer = new SilenceTimer(new SplittableRandom());
 
@@ -115,12 +110,8 @@ final class ViewerSession
     this.credentials = credentials;
     grantedPeerId = credentials.getPeerId();
     this.listener = listener;
-    for (PieceId id : cache.loadPieces()) {
-      inventory.setPieceSizes(
-          id.titleId(), cache.getPieceBytes(id.titleId()), cache.getByteCount(id.titleId()));
-      inventory.addPieces(id.titleId(), id.piece(), id.piece() + 1);
-    }
-    cache.loadRetentionValues().forEach(inventory::putRetentionValue);
+    cacheReader = new CacheReader(cache, options.stateDirectory);
+    cacheReader.loadInventory(inventory, options.diskTimeoutMs);
     sockets = network.sockets();
     discovery = new LocalDiscovery(sockets, credentials::getPeerId, this::onPunch);
     eventLoop = sockets.eventLoop();
@@ -132,7 +123,12 @@ final class ViewerSession
     downloader = new Downloader(eventLoop, options.localAddress);
     metadataProvider =
         new MetadataProvider(
-            eventLoop, downloader, options.createOriginConnections(eventLoop), cache, cacheWriter);
+            eventLoop,
+            downloader,
+            options.createOriginConnections(eventLoop),
+            cache,
+            cacheReader,
+            cacheWriter);
     paths =
         new PeerPaths(
             eventLoop,
@@ -275,20 +271,11 @@ final class ViewerSession
 
   /** Returns nothing if the piece is gone or damaged; the next request then fetches it again. */
   Optional<byte[]> readCachedPiece(int titleId, Manifest manifest, int piece) {
-    var stored =
-        new StoredPiece(manifest, piece, cache.resolvePiece(new PieceId(titleId, piece)), 0);
-    try {
-      return Optional.of(stored.readVerifiedBytes());
-    } catch (IOException e) {
-      if (Thread.currentThread().isInterrupted()) {
-        return Optional.empty();
-      }
-      if (damageThrottle.tryAcquire()) {
-        LOGGER.warn("Fetching a cached piece again: {}", e.toString());
-      }
+    Optional<byte[]> bytes = cacheReader.readPiece(new PieceId(titleId, piece), manifest);
+    if (bytes.isEmpty() && !Thread.currentThread().isInterrupted()) {
+      onPieceDamaged(titleId, piece);
     }
-    onPieceDamaged(titleId, piece);
-    return Optional.empty();
+    return bytes;
   }
 
   void setLoadPercent(int newLoadPercent) {
@@ -551,6 +538,7 @@ final class ViewerSession
     transport.setAccessPass(grant.getPass());
     anyTracker = descriptor.trackers().getRoute(0).replicas().get(0);
     transport.setUrls(descriptor.exchangeUrls());
+    transport.setTrackers(descriptor.trackers());
     getAgent()
         .applyDescriptor(
             descriptor.trackers(),

@@ -9,6 +9,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
@@ -35,21 +36,35 @@ public final class OfferLog {
       Pattern.compile("([0-9a-f]*) ([0-9a-f-]+) ([0-9]{1,18}) (\\S+)\n");
   private static final int MAX_FILE_BYTES = 256;
 
-  /** The identities are empty if unknown. {@code uptimeMs} is the time since the boot. */
+  /**
+   * The identities are empty if unknown.
+   *
+   * @param uptimeMs the time since the boot
+   * @param memoryDirectory lasts until a reboot, and is in no snapshot of a disk
+   */
   public record Machine(
-      String machineId, String bootId, LongSupplier uptimeMs, LongSupplier wallClockMs) {
+      String machineId,
+      String bootId,
+      LongSupplier uptimeMs,
+      LongSupplier wallClockMs,
+      Path memoryDirectory) {
     /** On Linux, {@link System#nanoTime} is the same clock in every process. */
     public static Machine readCurrent() {
       return new Machine(
           readSmallFile(Path.of("/etc/machine-id")).strip(),
           readSmallFile(Path.of("/proc/sys/kernel/random/boot_id")).strip(),
           () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-          System::currentTimeMillis);
+          System::currentTimeMillis,
+          Path.of("/dev/shm"));
     }
   }
 
   private final Path stateDirectory;
   private final Path file;
+
+  /** An empty file whose modification time is the end of the latest record of this boot. */
+  private final Path markerFile;
+
   private final Machine machine;
   private final long offlineMs;
   private volatile long recordedUntilMs = Long.MIN_VALUE;
@@ -59,6 +74,9 @@ public final class OfferLog {
   public OfferLog(Path stateDirectory, Machine machine) {
     this.stateDirectory = stateDirectory;
     file = stateDirectory.resolve(FILE_NAME);
+    byte[] pathBytes = stateDirectory.toString().getBytes(StandardCharsets.UTF_8);
+    markerFile =
+        machine.memoryDirectory.resolve("sowatch-viewer-" + UUID.nameUUIDFromBytes(pathBytes));
     this.machine = machine;
     offlineMs = Math.max(0, readOfflineMs());
   }
@@ -79,6 +97,7 @@ public final class OfferLog {
       return;
     }
     long untilMs = machine.uptimeMs.getAsLong() + LEAD_MS;
+    writeMarker(untilMs);
     try {
       try (Writer writer =
           Files.newBufferedWriter(
@@ -107,6 +126,30 @@ public final class OfferLog {
     isClosed = true;
   }
 
+  /** A failure leaves no marker that matches a record, so the next start is held. */
+  private void writeMarker(long untilMs) {
+    if (machine.bootId.isEmpty()) {
+      return;
+    }
+    try {
+      // Any user can create files there, so an existing one is never opened.
+      Files.deleteIfExists(markerFile);
+      Files.setLastModifiedTime(Files.createFile(markerFile), FileTime.fromMillis(untilMs));
+    } catch (IOException e) {
+      LOGGER.debug(
+          "The next start offers its slots late, because {} cannot be written", markerFile, e);
+    }
+  }
+
+  /** Returns whether no later record of this boot was lost in a rollback of the file system. */
+  private boolean matchesMarker(long untilMs) {
+    try {
+      return Files.getLastModifiedTime(markerFile, LinkOption.NOFOLLOW_LINKS).toMillis() == untilMs;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   private long readOfflineMs() {
     Matcher record = RECORD.matcher(readSmallFile(file));
     if (machine.bootId.isEmpty() || !record.matches()) {
@@ -115,7 +158,14 @@ public final class OfferLog {
     long offeredUntilMs;
     if (record.group(2).equals(machine.bootId)) {
       offeredUntilMs = Long.parseLong(record.group(3));
+      if (!matchesMarker(offeredUntilMs)) {
+        return 0;
+      }
     } else if (!machine.machineId.isEmpty() && record.group(1).equals(machine.machineId)) {
+      // A marker is from a process of this boot, whose record has been rolled back.
+      if (Files.exists(markerFile, LinkOption.NOFOLLOW_LINKS)) {
+        return 0;
+      }
       offeredUntilMs = 0;
     } else {
       return 0;

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
@@ -111,6 +112,7 @@ public final class PieceCache {
   private int loweringCount;
 
   private @Nullable FileStore fileStore;
+  private final LongAdder progressCount = new LongAdder();
 
   public PieceCache(Path directory) {
     this(directory, MonotonicClock::readMs);
@@ -137,6 +139,11 @@ public final class PieceCache {
                 .thenComparingInt(entry -> entry.getKey().piece()))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Rises with each verified piece and each deletion. Thread-safe. */
+  public long getProgressCount() {
+    return progressCount.sum();
   }
 
   /** Returns the stored values of the titles that {@link #loadPieces} found. */
@@ -409,6 +416,7 @@ public final class PieceCache {
 
   /** Returns whether the piece is intact, and deletes it if it is damaged. */
   private boolean verifyPiece(Manifest manifest, PieceId id) {
+    progressCount.increment();
     try {
       new StoredPiece(manifest, id.piece(), resolvePiece(id), 0).readVerifiedBytes();
       return true;
@@ -426,6 +434,7 @@ public final class PieceCache {
   }
 
   private void deleteTree(Path path) {
+    progressCount.increment();
     try {
       StatePaths.deleteTree(path);
       undeletedPaths.remove(path);

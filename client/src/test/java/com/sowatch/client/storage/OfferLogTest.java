@@ -17,6 +17,7 @@ class OfferLogTest {
   private static final long TIMESTAMP_RESOLUTION_MS = 25;
 
   @TempDir Path directory;
+  @TempDir Path memoryDirectory;
   private long uptimeMs = 5 * HOUR_MS;
   private long wallClockShiftMs = 24 * HOUR_MS;
 
@@ -90,6 +91,20 @@ class OfferLogTest {
     assertThat(new OfferLog(copy, createMachine("a1", "b1")).getOfflineMs()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"b1", "b2"})
+  void provesNothingAfterARollbackOfALaterProcessesRecord(String laterBoot) throws IOException {
+    openLog("a1", "b1").extendRecord();
+    Path file = directory.resolve(OfferLog.FILE_NAME);
+    String snapshot = Files.readString(file);
+    uptimeMs += HOUR_MS;
+    openLog("a1", laterBoot).extendRecord();
+
+    Files.writeString(file, snapshot);
+
+    assertThat(openLog("a1", laterBoot).getOfflineMs()).isZero();
+  }
+
   @Test
   void stateDirectoryReadsTheRecordBeforeItsOwnWrites() throws IOException {
     OfferLog.Machine machine = createMachine("a1", "b1");
@@ -122,7 +137,14 @@ class OfferLogTest {
   }
 
   private OfferLog.Machine createMachine(String machineId, String bootId) {
+    // Each boot has its own shared memory.
+    Path bootDirectory = memoryDirectory.resolve(bootId);
+    bootDirectory.toFile().mkdirs();
     return new OfferLog.Machine(
-        machineId, bootId, () -> uptimeMs, () -> System.currentTimeMillis() + wallClockShiftMs);
+        machineId,
+        bootId,
+        () -> uptimeMs,
+        () -> System.currentTimeMillis() + wallClockShiftMs,
+        bootDirectory);
   }
 }

@@ -404,7 +404,9 @@ public final class AccountService implements AutoCloseable {
             config.exchangeUrls().stream()
                 .map(url -> URI.create(ExchangeJson.resolveBaseUrl(url, pass.deriveExchangePass())))
                 .toList(),
-            location.servers(),
+            catalogue.isCurrent()
+                ? location.servers()
+                : withdrawalProbe.loadProbe.sortServers(location),
             pass.toText(),
             joinLimiter.drawJoinDelayMs(
                 joinRates.getRates(),

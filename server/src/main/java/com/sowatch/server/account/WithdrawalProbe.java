@@ -66,6 +66,9 @@ final class WithdrawalProbe implements AutoCloseable {
     }
   }
 
+  /** Shares the connections to the servers. */
+  final ServerLoadProbe loadProbe;
+
   private final Function<CatalogueEntry, String> passIssuer;
   private final LongSupplier clockMs;
   private final DirectClient client = new DirectClient(TIMEOUT);
@@ -91,6 +94,7 @@ final class WithdrawalProbe implements AutoCloseable {
   WithdrawalProbe(Function<CatalogueEntry, String> passIssuer, LongSupplier clockMs) {
     this.passIssuer = passIssuer;
     this.clockMs = clockMs;
+    loadProbe = new ServerLoadProbe(this::fetchLoadPercent, clockMs);
   }
 
   /** Passes on to {@code follower} what the probed servers know of revocations. */
@@ -136,6 +140,7 @@ final class WithdrawalProbe implements AutoCloseable {
 
   /** Call it while the catalogue is current. */
   void discardResults() {
+    loadProbe.discardResults();
     if (!probesByEntry.isEmpty()) {
       probesByEntry.clear();
       confirmationTimesMs.clear();
@@ -208,13 +213,24 @@ final class WithdrawalProbe implements AutoCloseable {
     return selected;
   }
 
+  /** Blocks, and throws if {@code server} does not answer. One that states no load counts as 0. */
+  private long fetchLoadPercent(ServerAddress server, CatalogueEntry entry) {
+    HttpResponse<String> response = requestStatus(server, entry).join();
+    return response.headers().firstValueAsLong(PieceProtocol.LOAD_HEADER).orElse(0);
+  }
+
   /** No title has the requested piece, so the answer is 404 or 410, and takes no slot. */
-  private CompletableFuture<?> askServer(ServerAddress server, CatalogueEntry entry, Probe probe) {
+  private CompletableFuture<HttpResponse<String>> requestStatus(
+      ServerAddress server, CatalogueEntry entry) {
     String path = PieceProtocol.formatPiecePath(entry.title().id(), Limits.MAX_PIECE_COUNT);
     var request = DirectClient.createRequest(server, path, passIssuer.apply(entry));
     return client
         .sendRequest(server, request.timeout(TIMEOUT).build(), BodyHandlers.ofString())
-        .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private CompletableFuture<?> askServer(ServerAddress server, CatalogueEntry entry, Probe probe) {
+    return requestStatus(server, entry)
         .handle((response, failure) -> {
           if (failure == null) {
             silentServers.remove(server);

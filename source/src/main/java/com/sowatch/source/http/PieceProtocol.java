@@ -23,6 +23,9 @@ public final class PieceProtocol {
   /** With those, the version of its {@link SubjectStates}. */
   public static final String REVOCATION_HEADER = "Sowatch-Revocation-Version";
 
+  /** With a server's 404, {@link UploadAdmission#getLoadPercent}. */
+  public static final String LOAD_HEADER = "Sowatch-Load-Percent";
+
   public static final String TICKET_PREFIX = "Sowatch-Ticket ";
   public static final String PASS_PREFIX = "Sowatch-Pass ";
 

@@ -341,6 +341,9 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     if (revocationVersion > 0 && !titleStatus.equals(TitleStatus.UNKNOWN)) {
       response.headers().set(PieceProtocol.REVOCATION_HEADER, revocationVersion);
     }
+    if (status == PieceProtocol.NOT_HELD_STATUS && server.admission().isServer()) {
+      response.headers().set(PieceProtocol.LOAD_HEADER, server.admission().getLoadPercent());
+    }
     var unused = channel.write(response);
     finishResponse(channel.writeAndFlush(new DefaultLastHttpContent(body)));
   }

@@ -6,6 +6,7 @@ import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.auth.AccessPass;
@@ -17,6 +18,7 @@ import java.net.http.HttpClient;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -35,7 +37,7 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
   /** A failover stays below this, and a viewer takes about 10 s to reach it. */
   private static final int MIN_UNANSWERED_COUNT = 4;
 
-  private static final int MIN_SILENCE_MS = 1_000;
+  private static final int MIN_SILENCE_MS = UdpCheck.MIN_SILENCE_MS;
   private static final int PROBE_INTERVAL_MS = 10_000;
   private static final int MAX_PROBE_TARGET_COUNT = 4;
 
@@ -44,6 +46,7 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
   private final LongSupplier clockMs;
   private final UdpTrackerTransport udp;
   private final HttpsTransport https;
+  private final UdpCheck udpCheck;
 
   /** The latest distinct recipients, the newest last. One of them alone might be down. */
   private final Set<Endpoint> probeTargets = new LinkedHashSet<>();
@@ -58,6 +61,11 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
   private long nextProbeMs;
   private boolean isUsingHttps;
   private boolean hasUdpReply;
+
+  /** Whether the latest UDP reply showed an overload, which explains a later silence. */
+  private boolean isPaced;
+
+  private @Nullable Exchange latestExchange;
 
   /** The latest list request, while UDP has never worked and a timer is running for it. */
   private @Nullable Exchange firstListRequest;
@@ -79,11 +87,17 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
     this.credential = credential;
     https = new HttpsTransport(loop, httpClientFactory, clockMs, listener);
     udp = new UdpTrackerTransport(socket, credential, new UdpListener());
+    udpCheck = new UdpCheck(loop, this::sendCheckProbe, this::postLatestExchange);
   }
 
   /** Sets the base URLs of the trackers' exchange listeners. */
   public void setUrls(List<URI> urls) {
     https.setUrls(urls);
+  }
+
+  /** Lets a silence after a UDP reply lead to HTTPS in seconds, if none of these answers. */
+  public void setTrackers(TrackerDirectory trackers) {
+    udpCheck.setDirectory(trackers);
   }
 
   /** Switches to a renewed credential, from any thread. */
@@ -113,11 +127,14 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
     if (probeTargets.size() > MAX_PROBE_TARGET_COUNT) {
       probeTargets.remove(probeTargets.iterator().next());
     }
-    boolean isCopy = exchange.isCopier() && exchange.demand() != null;
-    udp.setAccessPass(isCopy ? copyPass : accessPass);
+    latestExchange = exchange;
+    udp.setAccessPass(selectPass(exchange));
     boolean isSilent =
         unansweredCount >= MIN_UNANSWERED_COUNT && nowMs - silentSinceMs >= MIN_SILENCE_MS;
-    if (!isSilent || !https.trySend(credential, isCopy ? copyPass : accessPass, exchange)) {
+    if (!isSilent || !https.trySend(credential, selectPass(exchange), exchange)) {
+      if (hasUdpReply && !isPaced && !isSilent) {
+        udpCheck.scheduleCheck(exchange.shardId(), tracker, nowMs);
+      }
       unansweredCount = Math.min(unansweredCount + 1, MIN_UNANSWERED_COUNT);
       udp.send(tracker, exchange);
       watchFirstListRequest(exchange);
@@ -133,6 +150,23 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
 
   public void sendProbe(Endpoint tracker, Probe probe) {
     udp.sendProbe(tracker, probe);
+  }
+
+  private @Nullable AccessPass selectPass(Exchange exchange) {
+    return exchange.isCopier() && exchange.demand() != null ? copyPass : accessPass;
+  }
+
+  private void sendCheckProbe(Endpoint tracker) {
+    if (!isClosed) {
+      udp.sendProbe(tracker, new Probe(ThreadLocalRandom.current().nextLong(), false));
+    }
+  }
+
+  private void postLatestExchange() {
+    if (!isClosed && latestExchange != null) {
+      unansweredCount = MIN_UNANSWERED_COUNT;
+      https.trySend(credential, selectPass(latestExchange), latestExchange);
+    }
   }
 
   /** A viewer behind a firewall that blocks UDP cannot wait for four datagrams to start playing. */
@@ -189,6 +223,8 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
         LOGGER.info("A tracker answers over UDP again");
       }
       isUsingHttps = false;
+      isPaced = reply.paceMs() > 0;
+      udpCheck.cancelCheck();
       hasUdpReply = true;
       unansweredCount = 0;
       listener.onReply(reply);
@@ -196,6 +232,7 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
 
     @Override
     public void onCredentialRejected() {
+      udpCheck.cancelCheck();
       hasUdpReply = true;
       unansweredCount = 0;
       listener.onCredentialRejected();
@@ -203,6 +240,7 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
 
     @Override
     public void onTraversalMessage(TrackerMessage message) {
+      udpCheck.cancelCheck();
       listener.onTraversalMessage(message);
     }
 

@@ -156,6 +156,21 @@ public final class MultiAddressClient {
     return new String(characters);
   }
 
+  /** Returns a client with an empty pool. On Java 17, only the garbage collector closes one. */
+  private HttpClient copyHttpClient() {
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .sslContext(httpClient.sslContext())
+            .sslParameters(httpClient.sslParameters())
+            .followRedirects(httpClient.followRedirects())
+            .executor(EXECUTOR);
+    httpClient.proxy().ifPresent(builder::proxy);
+    httpClient.authenticator().ifPresent(builder::authenticator);
+    httpClient.cookieHandler().ifPresent(builder::cookieHandler);
+    httpClient.connectTimeout().ifPresent(builder::connectTimeout);
+    return builder.build();
+  }
+
   private synchronized DirectedClient getDirectedClient() {
     if (directedClient == null) {
       directedClient = new DirectedClient(httpClient, EXECUTOR);
@@ -244,10 +259,12 @@ public final class MultiAddressClient {
       return cancelWithResult(getDirectedClient().sendAsync(address, request, maxResponseBytes));
     }
 
-    /** A pool may have any number of dead connections. Only {@code httpClient} can use a proxy. */
+    /** A pool may have any number of dead connections. Only the JDK's client can use a proxy. */
     private CompletableFuture<HttpResponse<byte[]>> sendOnNewConnection(int index) {
       if (addresses.isEmpty()) {
-        return sendToIndex(index);
+        return measureResponse(
+            cancelWithResult(
+                copyHttpClient().sendAsync(request, BoundedBody.createHandler(maxResponseBytes))));
       }
       var client = new DirectedClient(httpClient, EXECUTOR);
       var unused = result.whenCompleteAsync((response, error) -> client.close(), EXECUTOR);

@@ -21,6 +21,11 @@ public final class RangeReader implements AutoCloseable {
   /** As many as a browser opens to one host. */
   private static final int MAX_REQUEST_COUNT = 6;
 
+  /** For files of which one block has dozens, such as subtitles, once the origin has answered. */
+  private static final int MAX_SMALL_FILE_REQUEST_COUNT = 32;
+
+  private static final int MAX_SMALL_FILE_BYTES = 1_024;
+
   /**
    * The next request is sent once less is outstanding, so that it barely delays the bytes before
    * it.
@@ -156,12 +161,21 @@ public final class RangeReader implements AutoCloseable {
   }
 
   private void openParts(int currentIndex) {
-    while (openedCount < Math.min(parts.size(), currentIndex + maxRequestCount)
+    while (openedCount < parts.size()
+        && openedCount - currentIndex < getRequestLimit(parts.get(openedCount), currentIndex)
         && outstandingBytes < MAX_OUTSTANDING_BYTES) {
       Part part = parts.get(openedCount++);
       outstandingBytes += part.length;
       OriginClient.EXECUTOR.execute(part.opening);
     }
+  }
+
+  private int getRequestLimit(Part next, int currentIndex) {
+    return currentIndex > 0
+            && maxRequestCount == MAX_REQUEST_COUNT
+            && next.file.length() <= MAX_SMALL_FILE_BYTES
+        ? MAX_SMALL_FILE_REQUEST_COUNT
+        : maxRequestCount;
   }
 
   /** Returns null once the part has its response. */

@@ -340,6 +340,21 @@ class PieceServerTest {
   }
 
   @Test
+  void answerForAMissingPieceStatesTheLoad() throws Exception {
+    startUnreadUpload(createPass());
+    URI uri =
+        URI.create(
+            "https://"
+                + Endpoint.fromSocketAddress(listener.getAddress())
+                + PieceProtocol.formatPiecePath(TITLE_ID, 1));
+    var request = HttpRequest.newBuilder(uri).header("Authorization", createPass()).build();
+
+    var response = client.send(request, HttpResponse.BodyHandlers.discarding());
+
+    assertThat(response.headers().firstValue(PieceProtocol.LOAD_HEADER)).contains("100");
+  }
+
+  @Test
   void oneViewerGetsAtMostEightDirectSlots() throws Exception {
     admission.setSlotCount(20);
     for (int i = 0; i < 8; i++) {

@@ -10,6 +10,7 @@ import com.sowatch.source.tls.Certificates;
 import com.sowatch.testing.ExpectedFailure;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.netty.handler.ssl.JdkSslContext;
@@ -18,6 +19,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ProxySelector;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
@@ -37,6 +39,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -287,9 +290,38 @@ class MultiAddressClientTest {
   void requestOutlastsAPoolOfDeadConnections() throws Exception {
     resolver = host -> new InetAddress[] {firstAddress};
     startService("localhost", Duration.ofMillis(100));
+    startFirstService(createDyingPoolHandler());
+    for (var response : Stream.generate(() -> sendRequest("")).limit(4).toList()) {
+      awaitResponse(response);
+    }
+
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void requestOutlastsAPoolOfDeadConnectionsToAProxy() throws Exception {
+    HttpServer proxy = HttpServer.create(new InetSocketAddress(firstAddress, 0), 0);
+    proxy.createContext("/", createDyingPoolHandler());
+    proxy.start();
+    resources.<AutoCloseable>push(() -> proxy.stop(0));
+    HttpClient httpClient =
+        HttpClient.newBuilder().proxy(ProxySelector.of(proxy.getAddress())).build();
+    client = new MultiAddressClient(httpClient, Duration.ofMillis(100), true, MAX_RESPONSE_BYTES);
+    URI uri = URI.create("http://localhost:" + proxy.getAddress().getPort() + "/path");
+    Supplier<CompletableFuture<HttpResponse<byte[]>>> sender =
+        () -> client.sendAsync(HttpRequest.newBuilder(uri), "GET", new byte[0]);
+    for (var response : Stream.generate(sender).limit(4).toList()) {
+      awaitResponse(response);
+    }
+
+    assertThat(awaitResponse(sender.get()).statusCode()).isEqualTo(200);
+  }
+
+  /** Answers four concurrent requests, and afterwards none on their connections. */
+  private static HttpHandler createDyingPoolHandler() {
     List<HttpExchange> pooled = new CopyOnWriteArrayList<>();
     Set<InetSocketAddress> deadAddresses = ConcurrentHashMap.newKeySet();
-    startFirstService(exchange -> {
+    return exchange -> {
       if (pooled.size() < 4) {
         pooled.add(exchange);
         deadAddresses.add(exchange.getRemoteAddress());
@@ -299,12 +331,7 @@ class MultiAddressClientTest {
       } else if (!deadAddresses.contains(exchange.getRemoteAddress())) {
         exchange.sendResponseHeaders(200, -1);
       }
-    });
-    for (var response : Stream.generate(() -> sendRequest("")).limit(4).toList()) {
-      awaitResponse(response);
-    }
-
-    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
+    };
   }
 
   @Test

@@ -28,6 +28,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +53,20 @@ class OriginOverlapTest {
     });
 
     assertThat(readFiles(8)).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
+  }
+
+  @Test
+  @Timeout(60)
+  void smallFilesAreRequested32AtATimeAfterTheFirst() throws IOException {
+    var arrivals = new Phaser(32);
+    startOrigin(exchange -> {
+      if (!exchange.getRequestURI().getPath().equals("/0")) {
+        arrivals.arriveAndAwaitAdvance();
+      }
+      sendFile(exchange);
+    });
+
+    assertThat(readFiles(33)).hasSize(33).isSorted();
   }
 
   @Test

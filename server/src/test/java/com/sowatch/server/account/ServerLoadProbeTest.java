@@ -1,0 +1,77 @@
+package com.sowatch.server.account;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleLocation;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Title;
+import com.sowatch.protocol.TrackerDirectory;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ServerLoadProbeTest {
+  private static final List<ServerAddress> SERVERS =
+      IntStream.rangeClosed(1, 512)
+          .mapToObj(id ->
+              new ServerAddress(
+                  id, Endpoint.fromAddress(InetAddress.getLoopbackAddress(), id), null))
+          .toList();
+  private static final TitleLocation LOCATION =
+      new TitleLocation(
+          new CatalogueEntry("film", new Title(1, 5, 5, 1_000), "0".repeat(64)),
+          new TrackerDirectory(1, List.of(List.of(SERVERS.getFirst().endpoint()))),
+          SERVERS,
+          0);
+
+  private final AtomicLong clockMs = new AtomicLong();
+  private final Map<ServerAddress, Integer> requestCounts = new ConcurrentHashMap<>();
+  private volatile LongUnaryOperator loadPercentById = _ -> 100;
+  private final ServerLoadProbe probe =
+      new ServerLoadProbe(
+          (server, _) -> {
+            long loadPercent = loadPercentById.applyAsLong(server.serverId());
+            requestCounts.merge(server, 1, Integer::sum);
+            return loadPercent;
+          },
+          clockMs::get);
+
+  @Test
+  void lastServerMovesToTheFrontWithinOneIntervalOfItsOverloadsEnd() {
+    await()
+        .until(() -> {
+          probe.sortServers(LOCATION);
+          return requestCounts.size() == SERVERS.size();
+        });
+    assertThat(requestCounts.values()).containsOnly(1);
+
+    loadPercentById = id -> id == SERVERS.size() ? 50 : 100;
+    clockMs.addAndGet(ServerLoadProbe.INTERVAL_MS);
+
+    await()
+        .untilAsserted(() ->
+            assertThat(probe.sortServers(LOCATION))
+                .startsWith(SERVERS.getLast(), SERVERS.getFirst())
+                .doesNotHaveDuplicates()
+                .hasSameSizeAs(SERVERS));
+  }
+
+  @Test
+  void freeServersKeepTheirOrderAndOnlyTheFirstGroupIsProbed() {
+    loadPercentById = _ -> 0;
+
+    probe.sortServers(LOCATION);
+    await().until(() -> requestCounts.size() >= ServerLoadProbe.GROUP_SIZE);
+
+    assertThat(probe.sortServers(LOCATION)).isEqualTo(SERVERS);
+    assertThat(requestCounts).hasSize(ServerLoadProbe.GROUP_SIZE);
+  }
+}
