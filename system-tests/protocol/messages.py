@@ -172,6 +172,21 @@ CONNECTIVITY = Block(
     *VERSION_0_CONNECTIVITY_FIELDS, ("relay_slot_count", "B", 0), version_0_size=48
 )
 CACHE_ROLE = Block(("wake_shard_id", OPTIONAL_SHARD_ID, None), ("is_copier", "?", False))
+VIEWING_REPORT = Block(
+    ("first_sequence", "q", 0),
+    ("title_id", "i"),
+    ("peer_kibibytes", "i", 0),
+    ("server_kibibytes", "i", 0),
+    ("origin_kibibytes", "i", 0),
+    ("viewing_ms", "i", 0),
+    ("startup_count", "B", 0),
+    ("startup_ms", "i", 0),
+    ("stall_count", "B", 0),
+    ("stall_ms", "i", 0),
+    ("is_moved", "?", False),
+    ("number", "H", 0),
+    ("age_seconds", "H", 0),
+)
 REPLY = Block(("shard_id", "H"), ("incarnation", "q"), ("sequence", "q"), ("pace_ms", "H", 0))
 ACKNOWLEDGEMENT = Block(
     ("stamp", STAMP),
@@ -280,9 +295,11 @@ def encode_exchange_groups(exchange: Message) -> bytes:
         (VERSION_0_CONNECTIVITY if is_version_0 else CONNECTIVITY, exchange.get("connectivity")),
         (CACHE_ROLE, exchange if has_cache_role else None),
     ]
-    while omissible_groups and not omissible_groups[-1][1]:
+    reports = exchange.get("viewing_reports")
+    while not reports and omissible_groups and not omissible_groups[-1][1]:
         omissible_groups.pop()
-    return b"".join(parts + [encode_optional(block, entry) for block, entry in omissible_groups])
+    parts += [encode_optional(block, entry) for block, entry in omissible_groups]
+    return b"".join(parts) + (encode_group(VIEWING_REPORT, reports) if reports else b"")
 
 
 def decode_exchange_groups(reader: MessageReader) -> Message:

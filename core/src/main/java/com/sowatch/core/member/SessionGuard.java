@@ -17,9 +17,10 @@ import java.util.List;
  * the sender's rate. It also issues the stamps whose echo proves that a source is live.
  */
 public final class SessionGuard {
-  private static final int VIEWER_EXCHANGE_SPACING_MS = 50;
+  public static final int VIEWER_EXCHANGE_SPACING_MS = 50;
+  public static final int BURST_MS = 5_000;
+
   private static final int SERVER_EXCHANGE_SPACING_MS = 1;
-  private static final int BURST_MS = 5_000;
 
   /** The generic cell rate algorithm's state. */
   private static final TimeColumn CHARGED_UNTIL_MS = MemberLayout.SESSION_GUARD.addTime();

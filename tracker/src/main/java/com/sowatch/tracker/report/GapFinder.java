@@ -32,6 +32,11 @@ final class GapFinder {
     this.clusterId = clusterId;
   }
 
+  /** A longer pause between scrapes is a gap. */
+  static long computeTimeoutMs(long intervalMs) {
+    return MAX_INTERVAL_COUNT * intervalMs + RELOAD_MS;
+  }
+
   /** {@code scrapes} may come from several series, which may overlap. */
   void addTracker(List<Scrapes> scrapes, long nowMs) {
     Scrapes previous = null;
@@ -40,7 +45,7 @@ final class GapFinder {
     long processStartMs = Scrapes.UNKNOWN;
     for (Scrapes next :
         scrapes.stream().sorted(Comparator.comparingLong(Scrapes::startMs)).toList()) {
-      long timeoutMs = MAX_INTERVAL_COUNT * next.intervalMs() + RELOAD_MS;
+      long timeoutMs = computeTimeoutMs(next.intervalMs());
       long startMs = next.startMs();
       boolean isNewProcess =
           next.processStartMs() != Scrapes.UNKNOWN && next.processStartMs() != processStartMs;

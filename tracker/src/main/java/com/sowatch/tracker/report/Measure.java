@@ -14,7 +14,7 @@ enum Measure {
   CROSS_ISP_PEER_LEASE_BYTES,
   SERVER_LEASE_BYTES,
   CROSS_ISP_SERVER_LEASE_BYTES,
-  /** The same for peers and servers together, in the samples that earlier releases left. */
+  /** The same for peers and servers together. Samples of 92c502a9 have only these. */
   ASSIGNED_BYTES,
   CROSS_ISP_BYTES,
   STARTUP_COUNT,

@@ -8,11 +8,10 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 
-/** The ids of up to a million reports that a tracker counted last, in 16 MB. Thread-safe. */
+/** The latest 3/4 to 4/4 of a capacity of report ids, in 16 bytes each. Thread-safe. */
 final class RecentReportIds {
   private static final int STRIPE_COUNT = 64;
   private static final int GENERATION_COUNT = 4;
-  private static final int GENERATION_SIZE = 4_096;
 
   /** Serving threads seldom need the same lock. */
   private final class Stripe {
@@ -23,7 +22,7 @@ final class RecentReportIds {
     private final Deque<Long> endTimesMs = new ArrayDeque<>();
 
     synchronized void addId(long id) {
-      if (generations.getFirst().size() == GENERATION_SIZE) {
+      if (generations.getFirst().size() == generationSize) {
         endTimesMs.addFirst(clock.getAsLong());
         if (generations.size() < GENERATION_COUNT) {
           generations.addFirst(new LongHashSet());
@@ -41,11 +40,13 @@ final class RecentReportIds {
     }
   }
 
+  private final int generationSize;
   private final LongSupplier clock;
   private final AtomicLong historyStartMs;
   private final List<Stripe> stripes = Stream.generate(Stripe::new).limit(STRIPE_COUNT).toList();
 
-  RecentReportIds(LongSupplier clock) {
+  RecentReportIds(int capacity, LongSupplier clock) {
+    generationSize = capacity / STRIPE_COUNT / GENERATION_COUNT;
     this.clock = clock;
     historyStartMs = new AtomicLong(clock.getAsLong());
   }

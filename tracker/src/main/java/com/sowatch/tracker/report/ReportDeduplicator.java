@@ -26,6 +26,8 @@ public final class ReportDeduplicator {
   /** Covers the retransmissions and the transit of the exchange that states a report's age. */
   private static final int AGE_MARGIN_MS = 5_000;
 
+  static final int MAX_COUNTED_ID_COUNT = 1 << 20;
+  private static final int MAX_DROPPED_ID_COUNT = 1 << 16;
   private static final int MAX_PENDING_COUNT = 200_000;
   private static final int MAX_QUERY_ID_COUNT = 20_000;
 
@@ -52,6 +54,9 @@ public final class ReportDeduplicator {
   private final LongSupplier clock;
   private final RecentReportIds countedIds;
 
+  /** Another tracker counts these. Answers omit them, or that one would drop its copy too. */
+  private final RecentReportIds droppedIds;
+
   // Guarded by this.
   private final ViewingCounters counters;
   private final Map<Long, PendingReport> pendingById = new LinkedHashMap<>();
@@ -61,7 +66,8 @@ public final class ReportDeduplicator {
     this.nodeId = nodeId;
     this.counters = counters;
     this.clock = clock;
-    countedIds = new RecentReportIds(clock);
+    countedIds = new RecentReportIds(MAX_COUNTED_ID_COUNT, clock);
+    droppedIds = new RecentReportIds(MAX_DROPPED_ID_COUNT, clock);
   }
 
   /**
@@ -72,6 +78,10 @@ public final class ReportDeduplicator {
   public boolean addReport(ReceivedReport received, ViewingCounters shardCounters) {
     if (received.isPossibleDuplicate()) {
       return addPossibleDuplicate(received);
+    }
+    // A shard does not know of the exchanges that were refused for a withdrawal.
+    if (received.report().firstSequence() != 0 && hasReceivedReport(received.id())) {
+      return false;
     }
     countedIds.addId(received.id());
     shardCounters.addReport(received, false);
@@ -109,6 +119,10 @@ public final class ReportDeduplicator {
       countReport(received, true);
     }
     return true;
+  }
+
+  private synchronized boolean hasReceivedReport(long id) {
+    return pendingById.containsKey(id) || countedIds.containsId(id) || droppedIds.containsId(id);
   }
 
   private synchronized boolean isPending(long id) {
@@ -151,10 +165,11 @@ public final class ReportDeduplicator {
   private synchronized void countReport(ReceivedReport received, boolean isPossibleDuplicate) {
     countedIds.addId(received.id());
     counters.addReport(received, isPossibleDuplicate);
-    dropReport(received);
+    pendingById.remove(received.id());
   }
 
   private synchronized void dropReport(ReceivedReport received) {
+    droppedIds.addId(received.id());
     pendingById.remove(received.id());
   }
 }

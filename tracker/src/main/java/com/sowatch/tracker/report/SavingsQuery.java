@@ -20,6 +20,9 @@ final class SavingsQuery {
   private static final int TIMELINE_ROW_COUNT = 6;
   private static final int MAX_FIRST_SCRAPE_DELAY_SECONDS = 300;
 
+  /** The query adds it to the samples of 92c502a9, whose cross-ISP share has another formula. */
+  private static final String LEGACY_LABEL = "sowatch_is_legacy";
+
   private final PrometheusClient prometheus;
   private final String clusterId;
   private final String by;
@@ -40,7 +43,7 @@ final class SavingsQuery {
         prometheus.queryRange(formatIncreaseQuery(), period).stream()
             .collect(
                 Collectors.groupingBy(series ->
-                    Stream.of(by, "isp", "cohort")
+                    Stream.of(by, "isp", "cohort", LEGACY_LABEL)
                         .map(label -> series.labels().getOrDefault(label, ViewingRows.OTHER))
                         .toList()));
     Map<String, List<List<PrometheusClient.Series>>> strataByName = new TreeMap<>();
@@ -122,7 +125,7 @@ final class SavingsQuery {
     String step = "[" + period.stepMs() + "ms]";
     String earlier = "[1h] offset " + period.stepMs() + "ms";
     return """
-    sum by (isp, cohort, title, measure) (%1$s - (
+    sum by (isp, cohort, title, measure, %8$s) (%1$s - (
       %2$s or (0 * %1$s and on (%3$s) (%4$s or %5$s > time() - %6$d)) or %7$s))
     """
         .formatted(
@@ -132,7 +135,8 @@ final class SavingsQuery {
             mergeSeries("max", ViewingMetrics.START_NAME, earlier),
             mergeSeries("max", ViewingMetrics.START_NAME, step),
             period.stepMs() / 1_000 + MAX_FIRST_SCRAPE_DELAY_SECONDS,
-            mergeSeries("min", counter, step));
+            mergeSeries("min", counter, step),
+            LEGACY_LABEL);
   }
 
   /**
@@ -143,10 +147,11 @@ final class SavingsQuery {
    */
   private String mergeSeries(String extreme, String metric, String range) {
     return """
-    %1$s by (%2$s, since, isp, cohort, title, measure) (
-      %1$s_over_time(%3$s{cluster_id="%4$s", %2$s!=""}%5$s) or label_replace(
-      %1$s_over_time(%3$s{cluster_id="%4$s", %2$s=""}%5$s), "%2$s", "$1", "instance", "(.*)"))
+    %1$s by (%2$s, since, isp, cohort, title, measure, %6$s) (
+      %1$s_over_time(%3$s{cluster_id="%4$s", %2$s!=""}%5$s) or label_replace(label_replace(
+      %1$s_over_time(%3$s{cluster_id="%4$s", %2$s=""}%5$s), "%2$s", "$1", "instance", "(.*)"),
+      "%6$s", "true", "", ""))
     """
-        .formatted(extreme, ViewingMetrics.TRACKER_LABEL, metric, clusterId, range);
+        .formatted(extreme, ViewingMetrics.TRACKER_LABEL, metric, clusterId, range, LEGACY_LABEL);
   }
 }

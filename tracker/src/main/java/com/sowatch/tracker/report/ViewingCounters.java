@@ -72,6 +72,8 @@ public final class ViewingCounters {
         row,
         isServer ? Measure.CROSS_ISP_SERVER_LEASE_BYTES : Measure.CROSS_ISP_PEER_LEASE_BYTES,
         isCrossIsp ? leaseBytes : 0);
+    addCount(row, Measure.ASSIGNED_BYTES, leaseBytes);
+    addCount(row, Measure.CROSS_ISP_BYTES, isCrossIsp ? leaseBytes : 0);
   }
 
   private void addPossibleDuplicate(int row, int kibibytes) {

@@ -16,6 +16,7 @@ import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.wire.AuthenticSignal;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.protocol.wire.TrackerCodec;
+import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
 import com.sowatch.tracker.shard.ClientSender.FutureSender;
 import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
@@ -27,6 +28,7 @@ final class RequestDispatcher implements TrackerCodec.KeyCache {
   private final ThreadKeys keys;
   private final ReplySender replies;
   private final ShardRuntime<ClientRequest> runtime;
+  private final RefusalRateLimiter refusalLimiter = new RefusalRateLimiter();
 
   /** The sender that a shard has retained for the token of the current request. */
   private @Nullable DatagramSender knownSender;
@@ -107,7 +109,8 @@ final class RequestDispatcher implements TrackerCodec.KeyCache {
     node.metrics.exchanges.incrementCount(request.getExchange().purpose());
     Refusal denial = keys.getGrantChecker().findRefusal(request, sender, node, nowEpochSecond);
     if (denial != null) {
-      if (denial.reason() == RefusalReason.TITLE_WITHDRAWN) {
+      if (denial.reason() == RefusalReason.TITLE_WITHDRAWN
+          && refusalLimiter.tryChargeExchange(sender.getPeerId(), MonotonicClock.readMs())) {
         countRefusedReports(sender, request.getExchange());
       }
       replies.sendReply(sender, Reply.refuse(request.getExchange(), denial, null));

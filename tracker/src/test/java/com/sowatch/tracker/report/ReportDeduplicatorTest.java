@@ -97,9 +97,27 @@ class ReportDeduplicatorTest {
     assertCounts(2, 2);
   }
 
+  /** Tracker 1 leads the shard, which takes the repetition for new. Tracker 0 may count first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedReportCountsOnceIfItsShardAcceptsTheRepetition(boolean isRefusedTwice) {
+    receiveReport(1, 1, true, 0);
+    if (isRefusedTwice) {
+      receiveReport(0, 1, true, 0);
+    }
+    runSeconds(3);
+    var report = new ViewingReport(7, 0, 0, 0, 0, 0, 1, 0, 0, 0, false, 1, 4);
+    var received =
+        new ReceivedReport(Hashing.mixBits(1), MapTopology.EMPTY, 0, true, report, false);
+    trackers.get(1).addReport(received, counters.get(1));
+    runSeconds(3);
+
+    assertCounts(1, 0);
+  }
+
   @Test
   void historyCoversExactlyTheRetainedIds() {
-    var ids = new RecentReportIds(() -> nowMs);
+    var ids = new RecentReportIds(ReportDeduplicator.MAX_COUNTED_ID_COUNT, () -> nowMs);
     for (int i = 0; i < 1_500_000; i++) {
       nowMs++;
       ids.addId(Hashing.mixBits(nowMs));

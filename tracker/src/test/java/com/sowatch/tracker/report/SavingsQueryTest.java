@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -58,6 +59,8 @@ class SavingsQueryTest {
         .forEach((measure, count) -> addIspCounter("near", measure, count));
     Map.of("peer", 200, "peer_lease", 200, "cross_isp_peer_lease", 200)
         .forEach((measure, count) -> addIspCounter("far", measure, count));
+    addMissedScrapes();
+    addUpgrade();
 
     Path input = directory.resolve("samples");
     Files.writeString(input, String.join("\n", SAMPLES) + "\n# EOF\n");
@@ -129,6 +132,61 @@ class SavingsQueryTest {
         .extracting(SavingsReport.Row::name, SavingsReport.Row::crossIspShare)
         .contains(tuple("near", 0.25), tuple("far", 1.0));
     assertThat(report.total().crossIspShare()).isEqualTo(0.4);
+  }
+
+  @Test
+  void samplesBeforeAnUpgradeKeepTheirCrossIspShare() throws Exception {
+    SavingsReport report = buildReport("upgrade", "isp", 0, END);
+
+    assertThat(report.total().peerBytes()).isEqualTo(1_000);
+    assertThat(report.total().crossIspShare()).isEqualTo(0.1);
+    assertThat(report.gaps())
+        .extracting(Gap::start, Gap::end)
+        .containsExactly(tuple(toInstant(5_000), toInstant(5_008)));
+  }
+
+  @Test
+  void shortestGapIsFoundAmongMissedScrapesAtAnyOffsetFromAStep() throws Exception {
+    for (int end = 6_575; end <= 6_650; end += 3) {
+      assertThat(buildReport("missed", "cohort", 0, end).gaps())
+          .extracting(Gap::start, Gap::end)
+          .containsExactly(tuple(toInstant(3_000), toInstant(3_025)));
+    }
+  }
+
+  @Test
+  void missedScrapesDoNotAddToTheRetainedHistory() throws Exception {
+    try (var client = new PrometheusClient(url)) {
+      assertThat(ScrapeHistory.fetchScrapes(client, "missed", toInstant(0), toInstant(END)))
+          .singleElement()
+          .satisfies(scrapes -> assertThat(scrapes).hasSizeLessThan(20));
+    }
+  }
+
+  /** One scrape in 20 to 80 is missing, and the four after second 3,000. */
+  private static void addMissedScrapes() {
+    var random = new Random(1);
+    for (int start = 0; start < END + 600; ) {
+      int end = start + 5 * random.nextInt(20, 80);
+      end = start < 3_000 && end > 2_900 ? 3_000 : end;
+      addScrapes("missed", FIRST, 1, 0, start, end, 5);
+      start = end + (end == 3_000 ? 25 : 10);
+    }
+  }
+
+  /** The peers are in the viewers' ISP before the upgrade, and outside it afterwards. */
+  private static void addUpgrade() {
+    addScrapes("upgrade", "instance=\"a\"", 1, 0, 0, 5_000, 5);
+    addScrapes("upgrade", FIRST, 1, 5_008, 5_010, END + 600, 5);
+    for (String measure : List.of("peer", "assigned")) {
+      String labels = "{cluster_id=\"upgrade\",instance=\"a\"";
+      addSamples(formatCounter(labels, "any", measure, 0), 1_000, 5_000, 100, _ -> 900);
+    }
+    for (String measure :
+        List.of("peer", "assigned", "cross_isp", "peer_lease", "cross_isp_peer_lease")) {
+      String labels = "{cluster_id=\"upgrade\"," + FIRST;
+      addSamples(formatCounter(labels, "any", measure, 5_008), 6_000, END, 100, _ -> 100);
+    }
   }
 
   private static SavingsReport buildReport(String clusterId, String by, int start, int end)

@@ -37,6 +37,16 @@ class ViewingMetricsTest {
         .containsEntry(ViewingRows.OTHER, 2_000.0);
   }
 
+  @Test
+  void leaseBytesAlsoHaveTheMeasuresOfEarlierReleases() {
+    metrics.getCounters(0).addDelivery(MAP, 0, true, -1, true, true, 100);
+    metrics.getCounters(0).addDelivery(MAP, 0, true, -1, false, false, 20);
+
+    assertThat(((CounterSnapshot) metrics.createSnapshots(1).getFirst()).getDataPoints())
+        .extracting(point -> point.getLabels().get("measure") + "=" + point.getValue())
+        .contains("assigned_bytes=120.0", "cross_isp_bytes=100.0");
+  }
+
   private void addPeerKibibytes(int shardId, int titleId, int kibibytes) {
     metrics
         .getCounters(shardId)
