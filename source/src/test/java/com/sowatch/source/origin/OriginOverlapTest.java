@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.protocol.OriginFiles;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.TitleOrigins;
 import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.testing.ExpectedFailure;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +71,20 @@ class OriginOverlapTest {
     });
 
     assertThat(readFiles(33)).hasSize(33).isSorted();
+  }
+
+  @Test
+  @ExpectedFailure("small-origin-files")
+  void blockOfEmptySubtitlesArrivesWithinTheDeadline() throws IOException {
+    startOrigin(exchange -> {
+      LockSupport.parkNanos(150_000_000);
+      sendFile(exchange);
+    });
+    var read = new FutureTask<>(() -> readFiles(Title.BLOCK_BYTES / "WEBVTT\n".length()));
+
+    OriginClient.EXECUTOR.execute(read);
+
+    assertThat(read).succeedsWithin(Duration.ofMillis(Timing.PIECE_DEADLINE_MS));
   }
 
   @Test
