@@ -231,15 +231,18 @@ public final class ContentServer implements AutoCloseable {
   }
 
   private WithdrawalFallback createWithdrawalFallback(AdminClient admin, long serverId) {
-    Path stateDirectory = StateDirectory.resolvePath(config.credentialFile());
-    Path directory = Files.isWritable(stateDirectory) ? stateDirectory : config.contentDirectory();
     return new WithdrawalFallback(
         catalogue,
         revocations,
         this::findRecord,
         admin,
         accessKeys::readValue,
-        directory.resolve(".withdrawals-" + serverId + ".gz"));
+        selectStateDirectory().resolve(".withdrawals-" + serverId + ".gz"));
+  }
+
+  private Path selectStateDirectory() {
+    Path stateDirectory = StateDirectory.resolvePath(config.credentialFile());
+    return Files.isWritable(stateDirectory) ? stateDirectory : config.contentDirectory();
   }
 
   /** Servers have to serve through an outage, so the wait is bounded. */
@@ -432,6 +435,19 @@ public final class ContentServer implements AutoCloseable {
         "learn of withdrawals without the catalogue",
         WithdrawalFallback.STEP_INTERVAL,
         () -> withdrawalFallback.runStep(session::sendQuery));
+    var announcer =
+        resources.push(
+            new AddressAnnouncer(
+                credential.readValue().token().peerId(),
+                getAddress(),
+                admin,
+                catalogue,
+                accessKeys::readValue,
+                selectStateDirectory()));
+    startTask(
+        "announce the address without trackers",
+        AddressAnnouncer.STEP_INTERVAL,
+        () -> announcer.runStep(content::getIntactTitleIds));
   }
 
   /** Repeats {@code step} on a platform thread until the server closes. */

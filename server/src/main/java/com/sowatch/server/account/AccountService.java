@@ -404,9 +404,7 @@ public final class AccountService implements AutoCloseable {
             config.exchangeUrls().stream()
                 .map(url -> URI.create(ExchangeJson.resolveBaseUrl(url, pass.deriveExchangePass())))
                 .toList(),
-            catalogue.isCurrent()
-                ? location.servers()
-                : withdrawalProbe.loadProbe.sortServers(location),
+            catalogue.isCurrent() ? location.servers() : withdrawalProbe.listServers(location),
             pass.toText(),
             joinLimiter.drawJoinDelayMs(
                 joinRates.getRates(),

@@ -1,7 +1,6 @@
 package com.sowatch.server.account;
 
 import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.admin.TitleLocation;
 import com.sowatch.protocol.ServerAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,8 +36,7 @@ final class ServerLoadProbe {
   }
 
   /** Sorts stably by the latest answers, and starts the due probes without waiting for them. */
-  List<ServerAddress> sortServers(TitleLocation location) {
-    List<ServerAddress> servers = location.servers();
+  List<ServerAddress> sortServers(List<ServerAddress> servers, CatalogueEntry entry) {
     if (servers.size() <= GROUP_SIZE) {
       return servers;
     }
@@ -52,7 +50,7 @@ final class ServerLoadProbe {
         Load load = loadsByServer.get(server);
         (load == null || load.hasFreeSlot ? sorted : others).add(server);
         if (load == null || nowMs >= load.nextProbeMs) {
-          startProbe(server, location.entry(), nowMs);
+          startProbe(server, entry, nowMs);
         }
       }
       index = endIndex;

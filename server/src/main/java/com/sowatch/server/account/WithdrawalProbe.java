@@ -9,6 +9,7 @@ import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.io.Json;
 import com.sowatch.server.catalogue.DirectClient;
 import com.sowatch.server.catalogue.RevocationFollower;
+import com.sowatch.source.http.AnnouncedAddresses;
 import com.sowatch.source.http.PieceProtocol;
 import com.sowatch.source.http.SubjectStates;
 import java.net.http.HttpResponse;
@@ -66,8 +67,9 @@ final class WithdrawalProbe implements AutoCloseable {
     }
   }
 
-  /** Shares the connections to the servers. */
-  final ServerLoadProbe loadProbe;
+  // These use the same requests and connections.
+  private final ServerLoadProbe loadProbe;
+  private final MovedServers movedServers;
 
   private final Function<CatalogueEntry, String> passIssuer;
   private final LongSupplier clockMs;
@@ -95,6 +97,7 @@ final class WithdrawalProbe implements AutoCloseable {
     this.passIssuer = passIssuer;
     this.clockMs = clockMs;
     loadProbe = new ServerLoadProbe(this::fetchLoadPercent, clockMs);
+    movedServers = new MovedServers(this::isAnswering, clockMs);
   }
 
   /** Passes on to {@code follower} what the probed servers know of revocations. */
@@ -123,6 +126,12 @@ final class WithdrawalProbe implements AutoCloseable {
     return probe.answers.findState(location.version());
   }
 
+  /** Returns the servers at their latest addresses, those with a free slot first. */
+  List<ServerAddress> listServers(TitleLocation location) {
+    CatalogueEntry entry = location.entry();
+    return loadProbe.sortServers(movedServers.updateAddresses(location.servers(), entry), entry);
+  }
+
   /** Starts a probe if one is due, without waiting for it. */
   void requestProbe(TitleLocation location) {
     renewProbe(location, location.servers(), clockMs.getAsLong());
@@ -141,6 +150,7 @@ final class WithdrawalProbe implements AutoCloseable {
   /** Call it while the catalogue is current. */
   void discardResults() {
     loadProbe.discardResults();
+    movedServers.discardResults();
     if (!probesByEntry.isEmpty()) {
       probesByEntry.clear();
       confirmationTimesMs.clear();
@@ -213,6 +223,11 @@ final class WithdrawalProbe implements AutoCloseable {
     return selected;
   }
 
+  private boolean isAnswering(ServerAddress server, CatalogueEntry entry) {
+    return server.keyFingerprint() != null
+        && requestStatus(server, entry).handle((_, failure) -> failure == null).join();
+  }
+
   /** Blocks, and throws if {@code server} does not answer. One that states no load counts as 0. */
   private long fetchLoadPercent(ServerAddress server, CatalogueEntry entry) {
     HttpResponse<String> response = requestStatus(server, entry).join();
@@ -226,7 +241,15 @@ final class WithdrawalProbe implements AutoCloseable {
     var request = DirectClient.createRequest(server, path, passIssuer.apply(entry));
     return client
         .sendRequest(server, request.timeout(TIMEOUT).build(), BodyHandlers.ofString())
-        .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(response -> {
+          response
+              .headers()
+              .firstValue(PieceProtocol.ADDRESS_HEADER)
+              .map(AnnouncedAddresses::parseEntries)
+              .ifPresent(movedServers::recordReports);
+          return response;
+        });
   }
 
   private CompletableFuture<?> askServer(ServerAddress server, CatalogueEntry entry, Probe probe) {

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.admin.TitleLocation;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
-import com.sowatch.protocol.TrackerDirectory;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +23,8 @@ class ServerLoadProbeTest {
               new ServerAddress(
                   id, Endpoint.fromAddress(InetAddress.getLoopbackAddress(), id), null))
           .toList();
-  private static final TitleLocation LOCATION =
-      new TitleLocation(
-          new CatalogueEntry("film", new Title(1, 5, 5, 1_000), "0".repeat(64)),
-          new TrackerDirectory(1, List.of(List.of(SERVERS.getFirst().endpoint()))),
-          SERVERS,
-          0);
+  private static final CatalogueEntry ENTRY =
+      new CatalogueEntry("film", new Title(1, 5, 5, 1_000), "0".repeat(64));
 
   private final AtomicLong clockMs = new AtomicLong();
   private final Map<ServerAddress, Integer> requestCounts = new ConcurrentHashMap<>();
@@ -48,7 +42,7 @@ class ServerLoadProbeTest {
   void lastServerMovesToTheFrontWithinOneIntervalOfItsOverloadsEnd() {
     await()
         .until(() -> {
-          probe.sortServers(LOCATION);
+          probe.sortServers(SERVERS, ENTRY);
           return requestCounts.size() == SERVERS.size();
         });
     assertThat(requestCounts.values()).containsOnly(1);
@@ -58,7 +52,7 @@ class ServerLoadProbeTest {
 
     await()
         .untilAsserted(() ->
-            assertThat(probe.sortServers(LOCATION))
+            assertThat(probe.sortServers(SERVERS, ENTRY))
                 .startsWith(SERVERS.getLast(), SERVERS.getFirst())
                 .doesNotHaveDuplicates()
                 .hasSameSizeAs(SERVERS));
@@ -68,10 +62,10 @@ class ServerLoadProbeTest {
   void freeServersKeepTheirOrderAndOnlyTheFirstGroupIsProbed() {
     loadPercentById = _ -> 0;
 
-    probe.sortServers(LOCATION);
+    probe.sortServers(SERVERS, ENTRY);
     await().until(() -> requestCounts.size() >= ServerLoadProbe.GROUP_SIZE);
 
-    assertThat(probe.sortServers(LOCATION)).isEqualTo(SERVERS);
+    assertThat(probe.sortServers(SERVERS, ENTRY)).isEqualTo(SERVERS);
     assertThat(requestCounts).hasSize(ServerLoadProbe.GROUP_SIZE);
   }
 }

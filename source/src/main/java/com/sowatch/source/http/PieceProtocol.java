@@ -26,6 +26,12 @@ public final class PieceProtocol {
   /** With a server's 404, {@link UploadAdmission#getLoadPercent}. */
   public static final String LOAD_HEADER = "Sowatch-Load-Percent";
 
+  /**
+   * In a request for a missing piece with a pass for viewer 0, and its 404. See {@link
+   * AnnouncedAddresses}.
+   */
+  public static final String ADDRESS_HEADER = "Sowatch-Server-Address";
+
   public static final String TICKET_PREFIX = "Sowatch-Ticket ";
   public static final String PASS_PREFIX = "Sowatch-Pass ";
 

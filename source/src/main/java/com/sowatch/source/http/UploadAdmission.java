@@ -47,6 +47,7 @@ public final class UploadAdmission {
   private static final String INVALID_TICKET_MESSAGE =
       "ticket has expired, is outside its window, or is for another title or incarnation";
 
+  final AnnouncedAddresses announcedAddresses = new AnnouncedAddresses();
   private final UploadGate gate;
 
   /** Oldest first. */

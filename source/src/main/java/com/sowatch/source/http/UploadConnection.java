@@ -31,12 +31,15 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -108,7 +111,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     try {
       handleRequest(request);
     } catch (RefusedException e) {
-      sendError(e.status, String.valueOf(e.getMessage()), e.titleStatus);
+      sendError(e.status, String.valueOf(e.getMessage()), e.titleStatus, Map.of());
     }
   }
 
@@ -143,8 +146,8 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     }
     StoredPiece piece = server.store().findPiece(titleId, Integer.parseInt(path.group(2)));
     if (piece == null) {
-      throw new RefusedException(
-          PieceProtocol.NOT_HELD_STATUS, "the piece is not held", titleStatus);
+      sendNotHeld(requester, request.headers(), titleStatus);
+      return;
     }
     ByteRange range =
         ByteRange.parseHeader(request.headers().get(HttpHeaderNames.RANGE), piece.length());
@@ -177,6 +180,28 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Range");
     var unused = channel.write(response);
     finishResponse(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
+  }
+
+  private void sendNotHeld(
+      UploadAdmission.Requester requester, HttpHeaders requestHeaders, TitleStatus titleStatus)
+      throws RefusedException {
+    UploadAdmission admission = server.admission();
+    Map<String, Object> headers = new HashMap<>();
+    if (admission.isServer()) {
+      headers.put(PieceProtocol.LOAD_HEADER, admission.getLoadPercent());
+    }
+    if (requester.ticket() == null && requester.viewerId() == 0) {
+      long nowMs = MonotonicClock.readMs();
+      String announcement = requestHeaders.get(PieceProtocol.ADDRESS_HEADER);
+      if (announcement != null && connection.remoteAddress() instanceof InetSocketAddress sender) {
+        admission.announcedAddresses.recordAnnouncement(announcement, sender, nowMs);
+      }
+      String entries = admission.announcedAddresses.formatEntries(nowMs);
+      if (!entries.isEmpty()) {
+        headers.put(PieceProtocol.ADDRESS_HEADER, entries);
+      }
+    }
+    sendError(PieceProtocol.NOT_HELD_STATUS, "the piece is not held", titleStatus, headers);
   }
 
   private void sendSubjectStates(UploadAdmission.Requester requester) throws RefusedException {
@@ -324,10 +349,11 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
   }
 
   private void sendError(int status, String message) {
-    sendError(status, message, TitleStatus.UNKNOWN);
+    sendError(status, message, TitleStatus.UNKNOWN, Map.of());
   }
 
-  private void sendError(int status, String message, TitleStatus titleStatus) {
+  private void sendError(
+      int status, String message, TitleStatus titleStatus, Map<String, Object> headers) {
     ByteBuf body = Unpooled.copiedBuffer(message + "\n", UTF_8);
     HttpResponse response =
         createResponse(status, "text/plain; charset=utf-8", body.readableBytes());
@@ -341,9 +367,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     if (revocationVersion > 0 && !titleStatus.equals(TitleStatus.UNKNOWN)) {
       response.headers().set(PieceProtocol.REVOCATION_HEADER, revocationVersion);
     }
-    if (status == PieceProtocol.NOT_HELD_STATUS && server.admission().isServer()) {
-      response.headers().set(PieceProtocol.LOAD_HEADER, server.admission().getLoadPercent());
-    }
+    headers.forEach(response.headers()::set);
     var unused = channel.write(response);
     finishResponse(channel.writeAndFlush(new DefaultLastHttpContent(body)));
   }
