@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.sowatch.source.runtime.MonotonicClock;
@@ -7,6 +8,7 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,22 +34,32 @@ final class ClockProbe {
   private final NodeRpc rpc;
 
   /** By host, its Unix time minus this node's monotonic time. */
-  private final Cache<InetAddress, Long> witnessOriginsMs =
-      CacheBuilder.newBuilder().maximumSize(100).expireAfterWrite(Duration.ofMinutes(2)).build();
+  private final Cache<InetAddress, Long> witnessOriginsMs;
 
   private volatile String problem = "";
   private volatile @Nullable String disagreement;
   private int nextIndex;
 
   ClockProbe(NodeRpc rpc) {
+    this(rpc, Ticker.systemTicker());
+  }
+
+  ClockProbe(NodeRpc rpc, Ticker ticker) {
     this.rpc = rpc;
+    witnessOriginsMs =
+        CacheBuilder.newBuilder()
+            .ticker(ticker)
+            .maximumSize(100)
+            .expireAfterWrite(Duration.ofMinutes(2))
+            .build();
     rpc.registerHandler(WALL_CLOCK, _ -> System.currentTimeMillis());
-    rpc.registerHandler(
-        WITNESS_CLOCKS,
-        _ ->
-            witnessOriginsMs.asMap().values().stream()
-                .map(originMs -> originMs + MonotonicClock.readMs())
-                .toArray(Long[]::new));
+    rpc.registerHandler(WITNESS_CLOCKS, _ -> readWitnessClocks());
+  }
+
+  Long[] readWitnessClocks() {
+    // A stream of the cache itself fails, since its size includes expired entries.
+    return new HashMap<>(witnessOriginsMs.asMap())
+        .values().stream().map(originMs -> originMs + MonotonicClock.readMs()).toArray(Long[]::new);
   }
 
   /** Records the Unix time of a server's, an account service's or a web gateway's host. */

@@ -1,10 +1,12 @@
 package com.sowatch.tracker.control;
 
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 
 /** The trackers that run under a removed node id. They tell the members, which do not poll them. */
 final class RetiredNodes {
@@ -13,11 +15,15 @@ final class RetiredNodes {
   private static final Duration RETENTION = Duration.ofSeconds(5);
 
   private final NodeRpc rpc;
-  private final Cache<Integer, URI> adminUrlsById =
-      CacheBuilder.newBuilder().expireAfterWrite(RETENTION).build();
+  private final Cache<Integer, URI> adminUrlsById;
 
   RetiredNodes(NodeRpc rpc) {
+    this(rpc, Ticker.systemTicker());
+  }
+
+  RetiredNodes(NodeRpc rpc, Ticker ticker) {
     this.rpc = rpc;
+    adminUrlsById = CacheBuilder.newBuilder().ticker(ticker).expireAfterWrite(RETENTION).build();
     rpc.registerHandler(
         NOTIFY,
         node -> {
@@ -38,9 +44,10 @@ final class RetiredNodes {
   }
 
   List<String> listWarnings() {
-    return adminUrlsById.asMap().entrySet().stream()
-        .map(node -> node.getValue() + " is " + describeProblem(node.getKey()))
-        .sorted()
-        .toList();
+    // A stream of the cache itself fails, since its size includes expired entries.
+    return new TreeMap<>(adminUrlsById.asMap())
+        .entrySet().stream()
+            .map(node -> node.getValue() + " is " + describeProblem(node.getKey()))
+            .toList();
   }
 }
