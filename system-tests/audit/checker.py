@@ -52,6 +52,16 @@ class Registration:
         self.first_acknowledged_at = math.inf
 
 
+def is_refused_for_lack_of_source(exchange: dict, reply: dict) -> bool:
+    """DEFERRED replaces NO_SOURCE while a server is unheard. Only a refresh has another cause."""
+    reason = reply.get("refusal", {}).get("reason")
+    return reason == "NO_SOURCE" or (
+        reason == "DEFERRED"
+        and exchange["purpose"] in ("JOIN", "REPAIR")
+        and "acknowledgement" in reply
+    )
+
+
 def is_range_covered(bounds, start, end):
     return any(
         bounds[index] <= start and end <= bounds[index + 1] for index in range(0, len(bounds), 2)
@@ -510,9 +520,9 @@ class Checker:
             stamp and stamp[0] == term and 0 < time_ms - stamp[1] < 2000 for stamp in stamps
         ):
             self.counts["requests with a known free server"] += 1
-            if reply.get("refusal", {}).get("reason") == "NO_SOURCE":
+            if is_refused_for_lack_of_source(exchange, reply):
                 self.report_violation(
-                    "live_source", event, f"shard {reply['shard_id']} refused with NO_SOURCE"
+                    "live_source", event, f"shard {reply['shard_id']} sent {reply['refusal']}"
                 )
 
     def handle_storm(self, event):

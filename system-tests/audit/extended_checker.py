@@ -15,7 +15,13 @@ from protocol.messages import (
     TITLES_PER_SCOPE,
     ZERO_STAMP,
 )
-from checker import RETENTION_SECONDS, SERVER_END_PIECE, Checker, is_range_covered
+from checker import (
+    RETENTION_SECONDS,
+    SERVER_END_PIECE,
+    Checker,
+    is_range_covered,
+    is_refused_for_lack_of_source,
+)
 from extended_clients import OTHER_CONTENT_TAG, expand_slots
 from testbed import SHARD_COUNT
 
@@ -533,7 +539,7 @@ class ExtendedChecker(Checker):
         on it.
         """
         if (
-            event["reply"].get("refusal", {}).get("reason") != "NO_SOURCE"
+            not is_refused_for_lack_of_source(request["exchange"], event["reply"])
             or event["time"] - request["time"] > 3
         ):
             return
@@ -586,7 +592,7 @@ class ExtendedChecker(Checker):
                         self.report_violation(
                             "free_server",
                             event,
-                            f"peer {event['peer_id']} got NO_SOURCE from shard {shard_id}; server "
+                            f"peer {event['peer_id']} got no source from shard {shard_id}; server "
                             f"{server_id} has budget {budget} and at most {lease_count} leases",
                         )
 

@@ -156,7 +156,7 @@ def refuse_valid_access_pass(event):
     return is_match
 
 
-def refuse_server_lists(events):
+def refuse_server_lists(events, reason: str = "NO_SOURCE"):
     for event in events:
         reply = get_reply(event)
         if (
@@ -165,7 +165,7 @@ def refuse_server_lists(events):
             and event["time"] < MIN_MUTATION_TIME
         ):
             del reply["list"]
-            reply["refusal"] = {"reason": "NO_SOURCE"}
+            reply["refusal"] = {"reason": reason}
         yield event
 
 
@@ -258,6 +258,10 @@ MUTATIONS = {
     "a list request gets no answer": ("explicit_refusal", mutate_once(remove_refusal)),
     "a valid access pass is refused": ("explicit_refusal", mutate_once(refuse_valid_access_pass)),
     "NO_SOURCE despite a free server": ("live_source", refuse_server_lists),
+    "DEFERRED despite a free server": (
+        "live_source",
+        lambda events: refuse_server_lists(events, "DEFERRED"),
+    ),
     "a shard stops answering": ("availability", drop_replies_of_one_shard),
     "1.2% of shed joins get no reply": ("overload_silence", append_unanswered_storm),
     "the cluster stays unready": ("recovery", mutate_once(mark_not_ready)),

@@ -155,6 +155,19 @@ describe("the grant", { concurrency: TEST_CONCURRENCY }, () => {
     await tab.waitForState("refused");
   });
 
+  // An expected failure: see journal/bugs/deleted-title-bypass.md.
+  it("is still bypassed for a deleted title if the service has never answered", async (test) => {
+    const account = new AccountProxy(testbed);
+    account.findAnswer = () => ({ status: 503 });
+    const options = { title: "deleted", url: formatOriginUrl("deleted"), accountUrl: account.url };
+    const tab = await playTitle(test, options);
+
+    const { errors, loads } = await tab.playFor(0.5);
+
+    assert.deepEqual(errors, [], "deleted-title-bypass is fixed");
+    assert.notEqual(loads.length, 0);
+  });
+
   it("is refused for a deleted title, also when the service then fails", async (test) => {
     const account = new AccountProxy(testbed);
     const options = { title: "deleted", url: formatOriginUrl("deleted"), accountUrl: account.url };

@@ -14,6 +14,7 @@ const PLAIN_TITLES = [
   "chromium",
   "corrupt",
   "ticket",
+  "handshake",
   "expired",
   "slots",
   "quota",
@@ -29,7 +30,7 @@ const RENDITION_OPTIONS = [
   ...["-var_stream_map", "v:0,agroup:a v:1,agroup:a a:0,agroup:a", "stream-%v.m3u8"],
 ];
 
-/** A starved machine can make a path time out, and trackers then avoid that source for long. */
+/** Only a path that has timed out gets another pair. See journal/bugs/slow-handshake.md. */
 const MAX_PAIRING_COUNT = 3;
 
 const testbed = new Testbed();
@@ -58,6 +59,16 @@ async function pairTabs(createSource, createViewer, isMet) {
       return { source, viewer, record };
     }
     console.log(`Pairing ${count} has failed: ${JSON.stringify(record.events.slice(0, 20))}`);
+    const [{ peerId }] = (await source.readRecord()).listEvents("join");
+    const isListed = record.listEvents("list").some(({ sourceIds }) => sourceIds.includes(peerId));
+    // A later source may share the first one's storage, and then offers no slot for 47 s.
+    assert.ok(isListed || count > 1, "no list has named the source");
+    assert.deepEqual(
+      record
+        .listEvents("transfer")
+        .filter((each) => each.source === "peer" && each.outcome !== "cancelled"),
+      [],
+    );
     assert.ok(count < MAX_PAIRING_COUNT);
     await Promise.all([source.page.close(), viewer.page.close()]);
   }
@@ -113,6 +124,24 @@ describe("the package", { concurrency: TEST_CONCURRENCY }, () => {
     );
 
     await viewer.checkPlayback(locateTitle("firefox"));
+  });
+
+  // An expected failure: see journal/bugs/slow-handshake.md.
+  it("still gets nothing from a peer if their handshake takes 6 s", async (test) => {
+    const prepare = () => {
+      const { setRemoteDescription } = RTCPeerConnection.prototype;
+      RTCPeerConnection.prototype.setRemoteDescription = async function (description) {
+        await new Promise((resolve) => setTimeout(resolve, 6_000));
+        return setRemoteDescription.call(this, description);
+      };
+    };
+    await startSource(test, { title: "handshake" });
+    const viewer = await playTitle(test, { title: "handshake" }, { prepare });
+
+    const { peerBytes } = await viewer.playFor(20);
+
+    await viewer.checkPlayback(locateTitle("handshake"));
+    assert.equal(peerBytes, 0, "slow-handshake is fixed");
   });
 
   it("rejects the bytes of a corrupt peer, and fetches them again", async (test) => {

@@ -8,6 +8,7 @@ import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
+import com.sowatch.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +68,17 @@ class SparseScheduleTest extends TrackerClientFixture {
 
     assertThat(listTargetIndexes()).containsExactly(0, 1, 0);
     assertThat(getLastExchange().sequence()).isEqualTo(sent.getFirst().exchange().sequence());
+  }
+
+  @ExpectedFailure("slow-retransmission")
+  @Test
+  void lostHeartbeatReachesTheLeaderThroughItsSuccessorWithinASecond() {
+    sent.clear();
+    runFor(intervalMs + 300);
+
+    confirmLeader();
+
+    assertThat(listTargetIndexes()).containsExactly(0, 1, 0);
   }
 
   @Test

@@ -139,7 +139,9 @@ abstract class TrackerClientFixture {
   }
 
   void runUntilSentCount(int count) {
+    long deadlineMs = nowMs + 30_000;
     while (sent.size() < count) {
+      assertThat(nowMs).as("time of datagram %d", count).isLessThan(deadlineMs);
       runFor(10);
     }
   }

@@ -58,7 +58,7 @@ class TrackerClientTest extends TrackerClientFixture {
     loseOneDatagram();
 
     link.requestExchange(nowMs);
-    runUntilSentCount(2);
+    runFor(499);
 
     assertThat(sent).hasSize(2).extracting(Datagram::target).containsOnly(REPLICAS.getFirst());
     assertThat(sent)

@@ -60,6 +60,18 @@ class ShardHintTest {
   }
 
   @Test
+  void viewerOverHttpsAsksBeforeItsSourcesRangeEnds() {
+    fixture.addPeer(0, 1, 0, 6);
+    ScriptedClient viewer = addViewer(0);
+    viewer.turnToHttps();
+
+    Reply reply = viewer.requestList(Purpose.JOIN, 5);
+
+    assertThat(reply.list()).isNotNull();
+    assertThat(getIntervalMs(reply)).isLessThanOrEqualTo(MAX_POLLING_MS);
+  }
+
+  @Test
   void viewerAsksBeforeItsSourcesRangeEndsAtItsOwnBitrate() {
     fixture.addPeer(0, 1, 0, 11);
     fixture.addPeer(0, 4, 100, 106);

@@ -324,6 +324,27 @@ class RecoveryTest extends ClusterFixture {
 
   @Test
   void returningVoterIsElectedIfOnlyItsLogStillAddsIt() throws Exception {
+    stopWithAChangeThatOnlyNode3Has();
+
+    cluster.startNodes(3, 1, 2);
+
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2, 3);
+  }
+
+  /** Before node 3 is up, the others may recover as members {1, 2}, and drop the change. */
+  @Test
+  void groupRecoversIfTheOnlyLogThatAddsAVoterReturnsLast() throws Exception {
+    stopWithAChangeThatOnlyNode3Has();
+
+    cluster.startNodes(1, 2, 3);
+
+    cluster.commitEntries(1);
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(1, 2, 3), WAIT_TIMEOUT));
+    cluster.waitForConvergence(1, 2, 3);
+  }
+
+  private void stopWithAChangeThatOnlyNode3Has() throws Exception {
     // Node 1 must add node 3 before it steps down for lack of a quorum, after 6 timeouts.
     cluster.useElectionTimeout(Duration.ofSeconds(1));
     commitAndBackUpNode2();
@@ -345,12 +366,6 @@ class RecoveryTest extends ClusterFixture {
     cluster.stopNodes(1, 2, 3);
     cluster.eraseDisk(1);
     cluster.unblockTraffic();
-
-    // Before node 3 is up, the others may recover as members {1, 2}, and drop the change.
-    cluster.startNodes(3, 1, 2);
-
-    cluster.commitEntries(1);
-    cluster.waitForConvergence(1, 2, 3);
   }
 
   @Test

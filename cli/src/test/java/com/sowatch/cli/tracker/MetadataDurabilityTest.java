@@ -82,7 +82,6 @@ class MetadataDurabilityTest {
     origin.publishTitle(runner, "film");
     cluster.waitUntilReady();
     LocalTracker first = cluster.getTracker(1);
-    List<String> filmNames = listNames(first);
     breakDirectory(first);
 
     origin.publishTitle(runner, "sequel");
@@ -93,9 +92,7 @@ class MetadataDurabilityTest {
 
     Files.delete(getMetadataDirectory(first));
     cluster.waitUntilReady();
-    assertThat(listNames(first)).filteredOn(name -> !filmNames.contains(name)).hasSize(2);
-    // Only the periodic full scan finds that files have vanished.
-    await().atMost(TIMEOUT).untilAsserted(() -> assertThat(listNames(first)).hasSize(4));
+    assertThat(listNames(first)).hasSize(4);
     for (String name : listNames(first)) {
       Files.writeString(getMetadataDirectory(first).resolve(name), "damaged");
     }

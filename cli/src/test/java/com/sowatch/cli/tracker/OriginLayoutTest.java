@@ -12,6 +12,7 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.source.http.ByteRange;
 import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -187,6 +188,23 @@ class OriginLayoutTest {
     assertThat(readFile(viewer.openTitle("private").getFiles(), "index.m3u8"))
         .asString(UTF_8)
         .isEqualTo(formatMedia("1.ts", "2.ts"));
+  }
+
+  @ExpectedFailure("stored-query")
+  @Test
+  void viewerDoesNotGetThePublishersQuery() throws IOException {
+    textsByName.put("index.m3u8", formatMedia("1.ts?token=secret"));
+    single.runner.runCommand("publish", originUrl + "/index.m3u8?token=secret", "--name=query");
+    var requestUrls = new StringBuffer();
+    statusSelector =
+        url -> {
+          requestUrls.append(url);
+          return 200;
+        };
+
+    readFile(viewer.openTitle("query").getFiles(), "1.ts");
+
+    assertThat(requestUrls).doesNotContain("secret");
   }
 
   @Test

@@ -100,9 +100,14 @@ class AdmissionControllerTest {
     assertNoPacketLimit();
   }
 
-  @Test
-  void saturatedProcessorRefusesOnlyJoinsAndAuditsWithRetryTime() {
-    runRetries(index -> index, 5, 0, 90_000);
+  /** The reserve holds one second of the load, which is 200 exchanges. */
+  @ParameterizedTest
+  @CsvSource({"20000, 200", "90000, 0"})
+  void saturatedProcessorRefusesOnlyJoinsAndAuditsWithRetryTime(int endMs, int maxReserveCount) {
+    runRetries(index -> index, 5, 0, endMs);
+    for (int i = 0; i < maxReserveCount; i++) {
+      controller.findRefusal(Purpose.JOIN, Standing.ORDINARY, 0);
+    }
 
     assertThat(Purpose.values())
         .filteredOn(purpose -> controller.findRefusal(purpose, Standing.ORDINARY, 0) != null)

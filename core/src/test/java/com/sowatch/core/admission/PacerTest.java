@@ -104,6 +104,17 @@ class PacerTest {
   }
 
   @Test
+  void saturationPacesAtOnceForAWholeRoundThatLeavesSourcesListed() {
+    addMembers(2 * MEMBER_CAPACITY);
+    capacity = Double.POSITIVE_INFINITY;
+    runSeconds(60, 0);
+
+    admission = pacer.addSample(new TrafficSample(), 1_000, true, (long) cycle * CYCLE_MS);
+
+    assertThat(admission.paceMs()).isBetween(8_000, 9_300);
+  }
+
+  @Test
   void lastingSaturationQuadruplesThePaceWithinAMinute() {
     var sample = new TrafficSample();
     sample.exchangeCount = 100;
@@ -238,7 +249,9 @@ class PacerTest {
     }
 
     cycle = 60 * CYCLES_PER_SECOND;
-    runLongIntervals(1_000, 1_000, true, 9);
+    runLongIntervals(1_000, 1_000, true, 1);
+    assertThat(admission.paceMs()).isBetween(12_000, 12_500);
+    runLongIntervals(1_000, 1_000, true, 8);
 
     assertThat(admission.paceMs()).isBetween(30_000, 35_000);
   }
@@ -254,20 +267,23 @@ class PacerTest {
     assertThat(admission.paceMs()).isZero();
   }
 
-  @Test
-  void roundShrinksWhenTheFirstEstimateOfTheCapacityWasTooLow() {
-    addMembers(2 * MEMBER_CAPACITY);
+  /** Only the first case exceeds the longest pace of a brief saturation. */
+  @ParameterizedTest
+  @CsvSource({"2, 11900, 8000, 9500", "1.4, 10500, 5600, 6650"})
+  void roundShrinksWhenTheFirstEstimateOfTheCapacityWasTooLow(
+      double load, int minFirstPaceMs, int minPaceMs, int maxLaterPaceMs) {
+    addMembers((int) (load * MEMBER_CAPACITY));
     capacity = Double.POSITIVE_INFINITY;
     runSeconds(60, 0);
     var sample = new TrafficSample();
     sample.exchangeCount = 90;
 
-    assertThat(pacer.addSample(sample, 500, true, 60_100).paceMs()).isGreaterThan(11_900);
+    assertThat(pacer.addSample(sample, 500, true, 60_100).paceMs()).isGreaterThan(minFirstPaceMs);
     for (long nowMs = 60_200; nowMs < 63_000; nowMs += 100) {
       admission = pacer.addSample(sample, 1_000, true, nowMs);
     }
 
-    assertThat(admission.paceMs()).isBetween(8_000, 9_500);
+    assertThat(admission.paceMs()).isBetween(minPaceMs, maxLaterPaceMs);
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RefusalReason;
@@ -121,8 +122,13 @@ final class ListRecorder {
       }
     } else if (reply.refusal() != null) {
       retryDeadlineMs = nowMs + reply.refusal().retryAfterMs() + RETRY_TOLERANCE_MS;
-      recordRefusal(reply.refusal().reason(), nowMs);
-      if (reply.refusal().reason() == RefusalReason.NO_SOURCE && exchange.demand() != null) {
+      RefusalReason reason = reply.refusal().reason();
+      recordRefusal(reason, exchange.purpose(), nowMs);
+      // DEFERRED replaces NO_SOURCE while a server is unheard. Only a refresh has another cause.
+      boolean lacksSource =
+          reason == RefusalReason.NO_SOURCE
+              || (reason == RefusalReason.DEFERRED && exchange.purpose() != Purpose.REFRESH);
+      if (lacksSource && exchange.demand() != null) {
         measurements.noSourceCounts.merge(
             RefusalAudit.createKey(exchange.demand().titleId(), nowMs), 1L, Long::sum);
       }
@@ -333,13 +339,13 @@ final class ListRecorder {
   }
 
   /** A redirect or a request for an echo costs latency, but is a step toward a list. */
-  private void recordRefusal(RefusalReason reason, long nowMs) {
+  private void recordRefusal(RefusalReason reason, Purpose purpose, long nowMs) {
     latestRequestActivityMs = nowMs;
     if (reason == RefusalReason.WRONG_SHARD || reason == RefusalReason.ECHO_REQUIRED) {
       return;
     }
     measurements.add(Metric.LIST_REQUESTS, nowMs, 1);
-    if (reason == RefusalReason.DEFERRED && hasUsableLease(nowMs)) {
+    if (reason == RefusalReason.DEFERRED && purpose == Purpose.REFRESH && hasUsableLease(nowMs)) {
       measurements.add(Metric.DEFERRED_LIST_REQUESTS, nowMs, 1);
       requestedMs = NEVER;
     } else {

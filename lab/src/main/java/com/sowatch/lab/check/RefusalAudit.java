@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Counts the lists refused as {@code NO_SOURCE} while a server with the title had idle capacity.
+ * Counts the lists refused for lack of a source while a server with the title had idle capacity.
  */
 final class RefusalAudit {
   /** A server is idle once it has had a free slot throughout this many seconds. */

@@ -67,7 +67,9 @@ final class Stability {
     }
     long requestCount = sumSeconds(Metric.LIST_REQUESTS, this::hasQuorum);
     if (requestCount > 0) {
-      long refusedCount = sumSeconds(Metric.REFUSED_LIST_REQUESTS, this::hasQuorum);
+      long refusedCount =
+          sumSeconds(Metric.REFUSED_LIST_REQUESTS, this::hasQuorum)
+              + sumSeconds(Metric.DEFERRED_LIST_REQUESTS, this::isFaultFree);
       parent.put("refused_share", (double) refusedCount / requestCount);
     }
   }
@@ -148,6 +150,13 @@ final class Stability {
   private boolean isRecoveryDue(int second) {
     return faults.stream().anyMatch(fault -> fault.startSecond() <= second)
         && faults.stream().noneMatch(fault -> isRecovering(fault, second));
+  }
+
+  /** Only a new leader has to defer refreshes, and leaders also change when a fault ends. */
+  private boolean isFaultFree(int second) {
+    return faults.stream()
+        .noneMatch(fault ->
+            fault.startSecond() < second + 1 && second < fault.endSecond() + RECOVERY_SECONDS);
   }
 
   private boolean hasQuorum(int second) {

@@ -323,6 +323,28 @@ class ScoringTest {
   }
 
   @Test
+  void deferredRepairCountsAsARefusalForLackOfASourceAlsoWhileListIsValid() {
+    answerWithList(sendRequest(1, Purpose.JOIN, 0), 40);
+    var deferral = new Refusal(RefusalReason.DEFERRED, 100);
+    viewer.receiveReply(
+        Reply.refuse(sendRequest(2, Purpose.REPAIR, 12_000), deferral, null), 12_030);
+    var titleIds = new BitSet();
+    titleIds.set(TITLE.id());
+    var freeSeconds = new BitSet();
+    freeSeconds.set(0, 20);
+    run.getPartition(0)
+        .measurements
+        .availabilities
+        .add(
+            new StarvationChecker.Availability(
+                1, titleIds.toByteArray(), freeSeconds.toByteArray(), List.of()));
+
+    Measurements measurements = run.finish();
+    assertThat(measurements.getTotal(Metric.REFUSED_LIST_REQUESTS)).isEqualTo(1);
+    assertThat(measurements.getTotal(Metric.REFUSALS_BESIDE_IDLE_SERVER)).isEqualTo(1);
+  }
+
+  @Test
   void deferredRefreshCountsApartOnlyWhileListIsValid() {
     answerWithList(sendRequest(1, Purpose.JOIN, 0), 40);
     var deferral = new Refusal(RefusalReason.DEFERRED, 100);

@@ -129,6 +129,16 @@ class StabilityTest {
   }
 
   @Test
+  void deferredRefreshesAreExcusedOnlyAroundAFault() throws IOException {
+    String pause = "{at: 20s, event: pause_tracker, tracker: 0, duration: 10s}";
+    fillSeconds(Metric.DEFERRED_LIST_REQUESTS, 20, 60, 50);
+    assertThat(createReport(pause).isGateMet()).isTrue();
+
+    fillSeconds(Metric.DEFERRED_LIST_REQUESTS, 20, 61, 50);
+    assertThat(createReport(pause).isGateMet()).isFalse();
+  }
+
+  @Test
   void referenceSeparatesWorkloadFromFault() throws IOException {
     String crowd = "{at: 20s, event: join, viewers: 10, over: 60s}";
     fillSeconds(Metric.LOCAL_SERVER_BYTES, 20, 80, 10);

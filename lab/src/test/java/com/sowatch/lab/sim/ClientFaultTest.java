@@ -46,10 +46,14 @@ class ClientFaultTest {
   void faultTakesEffectAndDeliveryRecovers(String event) throws IOException {
     List<Measurements> runs = runTimeline("[{at: %ds, event: %s}]".formatted(FAULT_SECOND, event));
 
-    assertThat(countFailedTransfers(runs, 5))
-        .isGreaterThan(1.5 * countFailedTransfers(faultFreeRuns, 5));
-    assertThat(countFailedTransfers(runs, 20))
-        .isGreaterThan(1.2 * countFailedTransfers(faultFreeRuns, 20));
+    for (int runCount : List.of(1, SEED_COUNT)) {
+      List<Measurements> actual = runs.subList(0, runCount);
+      List<Measurements> expected = faultFreeRuns.subList(0, runCount);
+      assertThat(countFailedTransfers(actual, 5))
+          .isGreaterThan(1.5 * countFailedTransfers(expected, 5));
+      assertThat(countFailedTransfers(actual, 20))
+          .isGreaterThan(1.2 * countFailedTransfers(expected, 20));
+    }
     assertRecovery(runs);
   }
 
@@ -61,9 +65,6 @@ class ClientFaultTest {
             "[{at: 30s, event: replay_datagrams, share: 1, duration: 20s, max_delay: 60s}]"));
   }
 
-  /**
-   * Lost datagrams alone send a run's viewers to servers in bursts, so the limit is on the mean.
-   */
   private static void assertRecovery(List<Measurements> runs) {
     double directCount = 0;
     for (int i = 0; i < SEED_COUNT; i++) {
@@ -72,10 +73,10 @@ class ClientFaultTest {
           .isCloseTo(getFinalPeerShare(faultFreeRuns.get(i)), within(0.1));
       directCount += sumSeconds(runs.get(i), Metric.DIRECT_PIECES, 120, 150);
     }
+    assertThat(sumSeconds(runs.getFirst(), Metric.DIRECT_PIECES, 120, 150)).isLessThan(10);
     assertThat(directCount / SEED_COUNT).isLessThan(10);
   }
 
-  /** One run has about 30 without a fault, which is too few to compare. */
   private static double countFailedTransfers(List<Measurements> runs, int seconds) {
     return runs.stream()
         .mapToDouble(run ->

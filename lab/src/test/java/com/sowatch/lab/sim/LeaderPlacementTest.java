@@ -7,6 +7,7 @@ import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.scenario.ScenarioLoader;
 import com.sowatch.lab.workload.World;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,8 @@ class LeaderPlacementTest {
   void plannedTransferLeavesNoNeedUnanswered() throws IOException {
     Measurements run = runScenario("pause_tracker, duration: 3s");
 
+    assertThat(sumSeries(run, Metric.UNANSWERED_NEEDS))
+        .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS) / 200);
     assertThat(sumSeries(run, Metric.UNANSWERED_NEEDS) + sumSeries(run, Metric.POSTPONED_NEEDS))
         .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS) / 100);
   }
@@ -66,18 +69,42 @@ class LeaderPlacementTest {
   @CsvSource({"1, false", "4, true"})
   void restartsInQuickSuccessionOverloadOnlyColdTrackers(int coldCostFactor, boolean isOverloaded)
       throws IOException {
-    Measurements run =
-        runScenario(
-            "cpu_limit: 2, timing: {cold_cost_factor: %d}".formatted(coldCostFactor),
-            IntStream.range(0, 3)
-                .mapToObj(index ->
-                    "{at: %ds, tracker: %d, event: restart_tracker}"
-                        .formatted(5 + 7 * index, index))
-                .collect(Collectors.joining(",")));
+    Measurements run = runRestarts(coldCostFactor);
 
     // A brief saturation discards heartbeats, and may end before it is paced.
     assertThat(run.getTotal(Metric.PACED_REPLIES) + run.getTotal(Metric.PEER_EXPIRIES) > 0)
         .isEqualTo(isOverloaded);
+  }
+
+  @ExpectedFailure("K27")
+  @Test
+  void coldTrackersPaceViewersAndExpireNoPeer() throws IOException {
+    Measurements run = runRestarts(4);
+
+    assertThat(run.getTotal(Metric.PEER_EXPIRIES)).isZero();
+    assertThat(run.getTotal(Metric.PACED_REPLIES)).isPositive();
+  }
+
+  @ExpectedFailure("starved-survivor")
+  @Test
+  void survivorThatIsStarvedAfterAFailoverRepliesWithinThreeSeconds() throws IOException {
+    Measurements run =
+        runScenario(
+            "cpu_limit: 2",
+            "{at: 5s, tracker: 0, event: kill_tracker},"
+                + " {at: 27s, tracker: all, event: throttle_tracker, duration: 20s, share: 0.35}");
+
+    assertThat(sumSeries(run, Metric.UNANSWERED_NEEDS) + sumSeries(run, Metric.POSTPONED_NEEDS))
+        .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS) / 100);
+  }
+
+  private Measurements runRestarts(int coldCostFactor) throws IOException {
+    return runScenario(
+        "cpu_limit: 2, timing: {cold_cost_factor: %d}".formatted(coldCostFactor),
+        IntStream.range(0, 3)
+            .mapToObj(index ->
+                "{at: %ds, tracker: %d, event: restart_tracker}".formatted(5 + 7 * index, index))
+            .collect(Collectors.joining(",")));
   }
 
   private static long sumSeries(Measurements run, Metric metric) {

@@ -74,7 +74,7 @@ class OverloadTest {
 
     assertThat(run.getTotal(Metric.UNANSWERED_NEEDS))
         .isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
-    if (limit.equals("cpu_limit")) {
+    if (limit.equals("cpu_limit") || kind == ViewerKind.POLLING) {
       assertReturnTimesAreHardlyUsedOncePaced(run, kind);
     }
     assertThat(kind.computeRate(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 1, 10))
@@ -84,12 +84,14 @@ class OverloadTest {
     assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
   }
 
-  @Test
-  void burstThatTheNetworkDeviceDropsCausesNoLastingCollapse() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void burstThatTheNetworkDeviceDropsCausesNoLastingCollapse(ViewerKind kind) throws IOException {
     Measurements run =
         runScenario(
             "send_limit: 1.5",
-            "{at: 10s, event: slow_tracker_disk, tracker: all, duration: 3s, commit_delay: 900ms}");
+            "{at: 10s, event: slow_tracker_disk, tracker: all, duration: 3s, commit_delay: 900ms}",
+            kind);
 
     assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 20, 60))
         .isGreaterThan(3 * sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 0, 10));
@@ -145,16 +147,26 @@ class OverloadTest {
     assertThat(sumSeries(run, Metric.PACED_REPLIES, 30, 100)).isZero();
   }
 
+  @ExpectedFailure("queued-overload")
+  @Test
+  void lastingOverloadBehindAQueueLeavesFewNeedsUnanswered() throws IOException {
+    Measurements run =
+        runScenario(
+            "packet_limit: 1.6, timing: {packet_queue: 3s}",
+            "{at: 10s, event: throttle_tracker, tracker: all, duration: 90s, share: 0.5}");
+
+    assertThat(run.getTotal(Metric.UNANSWERED_NEEDS))
+        .isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
+  }
+
   /** A run can stay below the limit by chance, so the bug is fixed only once all do. */
   @ExpectedFailure("limit-probe")
   @Test
   void probeOfAPacketLimitPostponesFewExchanges() throws IOException {
     for (int seed = 1; seed <= 4; seed++) {
-      for (ViewerKind kind : ViewerKind.values()) {
-        assertReturnTimesAreHardlyUsedOncePaced(
-            runScenario("packet_limit: 0.333", "", kind.pollingShare, 10 * kind.stepSeconds, seed),
-            kind);
-      }
+      assertReturnTimesAreHardlyUsedOncePaced(
+          runScenario("packet_limit: 0.333", "", 0, 10 * ViewerKind.HINTS.stepSeconds, seed),
+          ViewerKind.HINTS);
     }
   }
 
@@ -183,23 +195,25 @@ class OverloadTest {
         .isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
   }
 
-  @Test
-  void membersAtElevenTimesTheCpuGetMostOfTheCapacity() throws IOException {
-    long unlimitedCount = runScenario("", "").getTotal(Metric.TIMELY_ACKNOWLEDGEMENTS);
+  @ParameterizedTest
+  @EnumSource
+  void membersAtElevenTimesTheCpuGetMostOfTheCapacity(ViewerKind kind) throws IOException {
+    long unlimitedCount = runScenario("", "", kind).getTotal(Metric.TIMELY_ACKNOWLEDGEMENTS);
 
-    Measurements run = runScenario("cpu_limit: 0.09", "");
+    Measurements run = runScenario("cpu_limit: 0.09", "", kind);
 
     assertThat(run.getTotal(Metric.TIMELY_ACKNOWLEDGEMENTS))
         .isGreaterThan((long) (0.8 * 0.09 * unlimitedCount));
   }
 
   /** The leader needs 0.056 cores, of which its exchanges take a twentieth. */
-  @Test
-  void halfOfTheProcessCpuStopsOnlyTrackersThatDoNotAdapt() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void halfOfTheProcessCpuStopsOnlyTrackersThatDoNotAdapt(ViewerKind kind) throws IOException {
     String settings = "timing: {process_cores: 0.028, measures_scheduling_delay: %s}";
 
-    Measurements rigid = runScenario(settings.formatted(false), "");
-    Measurements adaptive = runScenario(settings.formatted(true), "");
+    Measurements rigid = runScenario(settings.formatted(false), "", kind);
+    Measurements adaptive = runScenario(settings.formatted(true), "", kind);
 
     assertThat(sumSeries(rigid, Metric.TIMELY_ACKNOWLEDGEMENTS, 20, 100)).isZero();
     assertThat(adaptive.getTotal(Metric.TIMELY_ACKNOWLEDGEMENTS))
@@ -214,12 +228,14 @@ class OverloadTest {
     assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
   }
 
-  @Test
-  void needsDuringACutOfAllTrackersCountAsUnanswered() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void needsDuringACutOfAllTrackersCountAsUnanswered(ViewerKind kind) throws IOException {
     Measurements run =
         runScenario(
             "",
-            "{at: 10s, event: partition_tracker, tracker: all, duration: 10s, traffic: clients}");
+            "{at: 10s, event: partition_tracker, tracker: all, duration: 10s, traffic: clients}",
+            kind);
 
     assertThat(sumSeries(run, Metric.UNANSWERED_NEEDS, 10, 17))
         .isGreaterThan(sumSeries(run, Metric.ANSWER_NEEDS, 10, 17) * 9 / 10);
@@ -228,6 +244,14 @@ class OverloadTest {
   @Test
   void successorWithLateCommitsExpiresNoSource() throws IOException {
     Measurements run = runScenario("", LATE_SUCCESSOR_EVENTS);
+
+    assertThat(sumSeries(run, Metric.PEER_EXPIRIES, 10, 40)).isZero();
+  }
+
+  @ExpectedFailure("K27")
+  @Test
+  void successorWithLateCommitsExpiresNoPollingSource() throws IOException {
+    Measurements run = runScenario("", LATE_SUCCESSOR_EVENTS, ViewerKind.POLLING);
 
     assertThat(sumSeries(run, Metric.PEER_EXPIRIES, 10, 40)).isZero();
   }
@@ -317,7 +341,12 @@ class OverloadTest {
   }
 
   private Measurements runScenario(String trackerSettings, String event) throws IOException {
-    return runScenario(trackerSettings, event, 0, 100);
+    return runScenario(trackerSettings, event, ViewerKind.HINTS);
+  }
+
+  private Measurements runScenario(String trackerSettings, String event, ViewerKind kind)
+      throws IOException {
+    return runScenario(trackerSettings, event, kind.pollingShare, 100);
   }
 
   private Measurements runScenario(

@@ -178,6 +178,7 @@ public final class CopyRepair implements AutoCloseable {
       // The operator who publishes a title again waits for the status to change.
       if (hosts.equals(scannedHosts)
           && scanStartMs < nextFullScanMs
+          && metadata.hasSampledFile()
           && metadata.listLostNames(file -> !file.isTree()).isEmpty()) {
         metadata.scanNewTitles(hosts);
       } else {

@@ -72,6 +72,9 @@ final class MetadataRepair {
   private volatile String lastFailure = "";
   private volatile int[] scannedIds = {};
 
+  /** Any file that the last full scan found. */
+  private @Nullable String sampledName;
+
   /** The reader of the previous pass, if that ended before it had tried every pending file. */
   private @Nullable PeerReader unfinishedReader;
 
@@ -125,6 +128,7 @@ final class MetadataRepair {
   /** Compares the directory with the catalogue, for a placement on {@code hosts}. */
   void scanFiles(List<Host> hosts) throws IOException, InterruptedException {
     Set<String> names = store.listNames();
+    sampledName = names.stream().findAny().orElse(null);
     Map<Integer, String> digestsById = catalogue.listOriginDigests();
     Map<MetadataFile, Owner> missing =
         findMissingFiles(digestsById, hosts, file -> names.contains(file.getName()));
@@ -138,6 +142,11 @@ final class MetadataRepair {
     // A copy that is behind does not know every title.
     deleteExpiredFiles(
         control.getStore().isFollowingLeader() ? names : Set.of(), MonotonicClock.readMs());
+  }
+
+  /** Returns false if the directory may have been emptied or replaced since the last full scan. */
+  boolean hasSampledFile() {
+    return sampledName != null && store.containsName(sampledName);
   }
 
   /** Like {@link #scanFiles}, for only the titles that have got origins since the last scan. */

@@ -192,6 +192,10 @@ public final class MetadataStore {
     }
   }
 
+  boolean containsName(String name) {
+    return Files.exists(directory.resolve(name));
+  }
+
   /** Includes the names of partial and damaged files. */
   Set<String> listNames() throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {

@@ -42,6 +42,13 @@ class BusyMoveTest extends ModelCluster {
   }
 
   @Test
+  void saturatedThreadLosesItsShardAtOnce() {
+    utilizationsByNodeId.put(0, 1.0);
+
+    assertThat(runCluster(1)).hasSize(1);
+  }
+
+  @Test
   void pacedThreadLosesItsShardAtOnce() {
     utilizationsByNodeId.put(0, 1.2);
 

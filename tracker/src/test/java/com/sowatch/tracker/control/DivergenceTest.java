@@ -12,6 +12,7 @@ import com.sowatch.admin.DivergenceReport;
 import com.sowatch.admin.DivergenceSelection;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -169,17 +170,7 @@ class DivergenceTest extends DivergenceFixture {
 
   @Test
   void rollbackThatLostMoreIdsThanTheGapIsReported() throws Exception {
-    node.publishTitle("series", 1);
-    ControlTable.Page copy = group.table.readAll();
-    node.catalogue.registerTitles(
-        node.createGuard(),
-        IntStream.range(0, 2_100)
-            .mapToObj(index -> MockControlGroup.createRegistration("film " + index, 2))
-            .toList(),
-        null);
-    List<SignedTitleRecord> lost = node.readSnapshot(signer);
-    loseWrites(server, copy, false);
-    group.writeValue(TitleIdGaps.COLD_START_KEY, "");
+    List<SignedTitleRecord> lost = loseMoreIdsThanTheGap();
     CatalogueEntry episode = node.publishTitle("episode", 3);
     for (int start = 0; start < lost.size(); start += 500) {
       var batch = lost.subList(start, Math.min(lost.size(), start + 500));
@@ -192,6 +183,34 @@ class DivergenceTest extends DivergenceFixture {
         .hasSize(1);
     assertThat(node.catalogue.listRecords()).hasSize(2_101);
     assertThat(node.catalogue.findTitle("episode")).isEqualTo(episode);
+  }
+
+  @ExpectedFailure("reused-id-holdings")
+  @Test
+  void rollbackThatLostMoreIdsThanTheGapReusesNone() throws Exception {
+    int maxLostId =
+        loseMoreIdsThanTheGap().stream()
+            .mapToInt(each -> each.record().getId())
+            .max()
+            .orElseThrow();
+
+    assertThat(node.publishTitle("episode", 3).title().id()).isGreaterThan(maxLostId);
+  }
+
+  /** Returns the records from before the rollback. */
+  private List<SignedTitleRecord> loseMoreIdsThanTheGap() throws Exception {
+    node.publishTitle("series", 1);
+    ControlTable.Page copy = group.table.readAll();
+    node.catalogue.registerTitles(
+        node.createGuard(),
+        IntStream.range(0, 2_100)
+            .mapToObj(index -> MockControlGroup.createRegistration("film " + index, 2))
+            .toList(),
+        null);
+    List<SignedTitleRecord> lost = node.readSnapshot(signer);
+    loseWrites(server, copy, false);
+    group.writeValue(TitleIdGaps.COLD_START_KEY, "");
+    return lost;
   }
 
   @Test

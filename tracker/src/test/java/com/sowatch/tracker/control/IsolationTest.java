@@ -3,6 +3,7 @@ package com.sowatch.tracker.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.ServerContact;
+import com.sowatch.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -127,6 +128,18 @@ class IsolationTest extends ModelCluster {
     hasLateCommits = (_, _) -> false;
     runCluster(30);
     assertThat(Collections.frequency(createView().findShardLeaderIds(), 1)).isEqualTo(2);
+  }
+
+  /** A shard whose port is blocked is reported like one with late commits. */
+  @ExpectedFailure("partial-outage")
+  @Test
+  void shardDoesNotKeepReturningToANodeThatCannotServeIt() {
+    int blockedId = createView().findShardLeaderIds().indexOf(1);
+    hasLateCommits = (nodeId, shardId) -> nodeId == 1 && shardId == blockedId;
+    runCluster(30);
+
+    // An isolated node is retried with one shard after 2 minutes, and again after 4 more.
+    assertThat(runCluster(690)).isLessThanOrEqualTo(4);
   }
 
   @Test

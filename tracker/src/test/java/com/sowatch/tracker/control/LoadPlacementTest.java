@@ -188,14 +188,18 @@ class LoadPlacementTest extends LoadedModelCluster {
     assertThat(runCluster(60).getFirst().groupId()).isIn("shard-3", "shard-4", "shard-5");
   }
 
-  @Test
-  void busyShardsAreNeverSwapped() {
+  @ParameterizedTest
+  @CsvSource({"0.3", "1.5"})
+  void busyShardsAreNeverSwapped(double firstUtilization) {
     foundCluster(6, 12);
     LeaderPlanner.planTransfers(createView())
         .forEach((group, targetId) -> leaderIds.put(group.groupId(), targetId));
     assertThat(SwapPlanner.planSwap(createView())).isNotEmpty();
+    shardUtilization = firstUtilization;
+    assertThat(runCluster(10)).isEmpty();
+    shardUtilization = 0.3;
 
-    assertThat(runCluster(60)).isEmpty();
+    assertThat(runCluster(TransferPacer.SWAP_DELAY_MS / 1_000 + 60)).isEmpty();
     assertThat(createView().isBalanced()).isTrue();
   }
 
@@ -407,6 +411,26 @@ class LoadPlacementTest extends LoadedModelCluster {
 
     assertThat(runCluster(TransferPacer.CROWD_MEMORY_MS / 1_000 - 1)).isEmpty();
     assertThat(runCluster(60)).hasSize(2);
+  }
+
+  @Test
+  void crowdThatSaturatesEveryNodeMovesNothing() {
+    startCluster(3, 6);
+    shardUtilization = 0.9;
+    joinsPerSecond = 0.1 * RATE;
+
+    assertThat(runCluster(60)).isEmpty();
+  }
+
+  @Test
+  void crowdOnEveryNodeMovesOnlyTheShardsOfASlowOneAndOverloadsNoTarget() {
+    startCluster(3, 6);
+    slowdowns.put(1, 3.0);
+    joinsPerSecond = 0.1 * RATE;
+
+    assertThat(runCluster(60)).hasSize(2);
+    assertThat(createView().findShardLeaderIds()).doesNotContain(1);
+    assertThat(maxUtilization).isLessThan(LoadHistory.OVERLOAD_UTILIZATION);
   }
 
   @Test
