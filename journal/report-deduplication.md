@@ -12,7 +12,7 @@ The four designs that were rejected earlier all looked for the answer within one
 - If a report is pending at two trackers, the one with the higher id drops it, and the other waits for that. Without this wait, both count it if the first had asked before the second got it.
 - Any tracker can therefore count any report, so the one that refuses a withdrawn title's exchange does.
 
-A certainly new report costs one insertion into a hash set, under one of 64 locks. That cost was not measured at full size.
+A certainly new report costs one insertion into a hash set, under one of 64 locks. 100,000 possible duplicates cost [0.3 s of CPU time and up to 15 MB](testing-report-fixes.md#the-cost-of-a-failovers-reports).
 
 ## Options
 These were rejected by reasoning, and not built.

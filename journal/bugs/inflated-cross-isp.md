@@ -7,7 +7,7 @@ A model following the launch guide saw up to 15 points too much around restarts,
 **Cause.** The share was computed from the origins' bytes, which viewers repeat until they are acknowledged, and from leases' bytes, which they send once. A failover lost only the latter.
 
 **Fix.** The weights of peers, servers and origins now all come from viewing reports. Leases only tell which fraction of the peers' bytes, and of the servers', crossed ISPs. That is computed for each ISP and cohort, or each title, before rows are added up.
-The result is exact if a row's peers are all inside or all outside its ISP. Otherwise lost lease counts make the sample smaller, without a bias. Servers' unassigned bytes now count like their assigned ones. Samples of 92c502a9 keep their formula. Each row has two more series.
+The result is exact if a row's peers are all inside or all outside its ISP. Otherwise lost lease counts make the sample smaller, without a bias. Servers' unassigned bytes now count like their assigned ones. Samples of 92c502a9 keep their formula. Each row has four more series.
 
 Telling the viewer each source's ISP would be exact, but needs a field in every assignment and report, and older viewers would still need the estimate.
 

@@ -136,6 +136,29 @@ describe("the pages of `cluster up`", () => {
     assert.doesNotMatch(await readText(page, "#report"), /total/);
   });
 
+  it("show a report that takes longer than the interval of its refreshes", async (test) => {
+    const page = await openStatusPage(test);
+    await waitForText(page, "#report", /\(total\)/);
+    await page.setRequestInterception(true);
+    const heldRequests = [];
+    page.on("request", (request) =>
+      request.url().includes("savings") ? heldRequests.push(request) : request.continue(),
+    );
+    await page.select("#report-by", "title");
+    await waitUntil("the request", () => heldRequests.length > 0);
+
+    await page.evaluate(() => {
+      const readTime = Date.now;
+      Date.now = () => readTime() + 61_000;
+    });
+    await page.waitForResponse(`${statusUrl}v1/status`);
+    await page.waitForResponse(`${statusUrl}v1/status`);
+
+    assert.equal(heldRequests.length, 1);
+    await heldRequests[0].continue();
+    await waitForText(page, "#report", /\(total\)/);
+  });
+
   it("break no word at a phone's width", async (test) => {
     const page = await openStatusPage(test);
     await page.setViewport({ width: 360, height: 640 });

@@ -10,17 +10,22 @@ import com.sowatch.client.HttpAccountClient;
 import com.sowatch.client.OpenTitle;
 import com.sowatch.client.Viewer;
 import com.sowatch.client.logic.SharingMode;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpService;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalDelivery;
 import com.sowatch.launcher.LocalPrometheus;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.io.Json;
 import com.sowatch.server.publishing.Publisher;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -36,6 +41,38 @@ class SavingsReportTest {
 
   @TempDir Path directory;
   private CommandRunner runner;
+
+  @Test
+  void commandWarnsOfTheBoundOfDuplicates() throws Exception {
+    var total = new SavingsReport.Row("(total)", 0, 0, 0, null, null, 0, 0, null, 0, 0, null);
+    var bound = new SavingsReport.PossibleDuplicates(3, 5_000_000);
+    var report =
+        new SavingsReport(
+            "cohort", Instant.EPOCH, Instant.EPOCH, total, List.of(), List.of(), bound, List.of());
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (var http = new HttpService(address, null, _ -> null)) {
+      http.addRoute("GET", "/v1/reports/savings", Access.PUBLIC, call -> call.sendJson(report));
+      http.start();
+
+      var result =
+          CommandRunner.tryLocal(
+              "report",
+              "savings",
+              "--trackers=http://" + Endpoint.fromSocketAddress(http.getLocalAddress()),
+              "--credential-file=" + writeOperatorCredential());
+
+      assertThat(result.errors())
+          .contains("up to 5.0 MB, in 3 of the viewers' reports, may be counted twice");
+    }
+  }
+
+  private Path writeOperatorCredential() {
+    Path keyFile = directory.resolve("cluster.keys");
+    Path file = directory.resolve("operator.credential");
+    CommandRunner.runLocal("keys", "generate", "--key-file", keyFile);
+    CommandRunner.runLocal("token", "operator", "--key-file", keyFile, "--output", file);
+    return file;
+  }
 
   @Test
   void reportCountsEveryByteAcrossARestartAndAWithdrawalAndNamesItsGaps() throws Exception {

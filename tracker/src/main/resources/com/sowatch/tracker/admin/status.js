@@ -228,7 +228,8 @@ const describeReportOptions = () =>
 const fetchReport = async () => (await fetchResponse(`v1/reports/savings?${buildReportQuery()}&timeline=true`, 100_000)).json();
 
 async function refreshReport() {
-  reportDueMs = Date.now() + REPORT_REFRESH_MS;
+  // A periodic refresh would supersede a slow request, and no report would ever appear.
+  reportDueMs = Infinity;
   const requestNumber = ++reportRequestCount;
   if (describeReportOptions() !== shownOptions) {
     shownOptions = describeReportOptions();
@@ -237,6 +238,7 @@ async function refreshReport() {
   }
   const { report, error } = await fetchReport().then((result) => ({ report: result }), (failure) => ({ error: failure }));
   if (requestNumber !== reportRequestCount) return;
+  reportDueMs = Date.now() + REPORT_REFRESH_MS;
   renderReportWarnings(error ? [`No report: ${error.message}`] : listReportWarnings(report));
   getElement("report-plots").replaceChildren(
     ...(error ? [] : REPORT_COLUMNS.filter((column) => column[3]).map((column) => createPlot(report, column))));
