@@ -40,4 +40,4 @@ After [four fixes](../load-retest.md#rolling-restarts-at-half-load), one rolling
 With 2M viewers and part of those fixes, a zone's loss expired 15 to 55 live sources a second, against 10 without a fault. The tracker's loss during the crowd expired up to 1,600 a second, while one tracker's network was saturated.
 **Open:** that case, and the rolling restart at half load, whose system test was not run again.
 
-**Tests.** `OverloadTest.successorWithLateCommitsExpiresNoSource`. `successorWithLateCommitsLeavesNoViewerWithoutASource` checks the promises in that run.
+**Tests.** `OverloadTest.successorWithLateCommitsExpiresNoPollingSource` and `LeaderPlacementTest.coldTrackersPaceViewersAndExpireNoPeer` are expected failures; `successorWithLateCommitsExpiresNoSource` passes with hints. `successorWithLateCommitsLeavesNoViewerWithoutASource` checks the promises in that run.

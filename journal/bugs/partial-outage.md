@@ -15,3 +15,5 @@ Declaring the whole tracker isolated would also move its reachable shards, and w
 **Limits.** The finding lasts 2 minutes and does not grow. While the fault lasts, balancing can return a shard, which is then without servers until it is found again. A cluster with one shard has nothing to compare.
 
 **Tests.** `ShardLivenessTest.serverThatGetsNoRepliesIsSilentOnceItsEchoHasExpired`, two in `IsolationTest`, and the system test `load/partial_datagram_outage_keeps_shard` with its variant `outbound`.
+
+`IsolationTest.shardDoesNotKeepReturningToANodeThatCannotServeIt` is the expected failure: 10 moves in 690 s, where an isolated tracker causes 4.

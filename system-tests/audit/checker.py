@@ -558,11 +558,22 @@ class Checker:
         """Returns, for each shard, the longest time without `part` among the gaps that begin during
         `fault`.
         """
+        # A later fault that takes the quorum answers for the rest of a gap.
+        outage_time = min(
+            (
+                later["started_at"]
+                for later in self.faults
+                if later["started_at"] > fault["started_at"] and not later["is_tolerated"]
+            ),
+            default=self.end_time,
+        )
+        cutoff_time = outage_time if fault["is_tolerated"] else self.end_time
         gaps = []
         for times in self.answer_times[part].values():
             first_index = max(0, bisect.bisect_left(times, fault["started_at"]) - 1)
             end_index = bisect.bisect_left(times, fault["time"] - 0.5) + 1
             window = [*times, self.end_time][first_index:end_index]
+            window = [min(time, cutoff_time) for time in window]
             gaps.append(
                 max((later - earlier for earlier, later in zip(window, window[1:])), default=0)
             )
