@@ -55,7 +55,7 @@ Followers of 92c502a9 store no origins and confirm no revocation. So that import
 
 All are from reading.
 
-- The control leader now calls removed trackers' addresses for good. A restore drill with the same keys and `cluster_id` on such a machine would make both clusters refuse admin writes.
+- The control leader now calls removed trackers' addresses for good. A restore drill with the same keys and `cluster_id` on such a machine would make both clusters refuse admin writes. That was [reproduced and fixed](bugs/drill-on-removed-address.md) later.
 - A `DEFERRED` move of a cached title carries no route. A peer that knows fewer shards than the move names ignores it, and may be refused every 5 s until another link tells it the count.
 - The balancer can also put partitions of an automatic split on one shard. With as many partitions as shards, only uneven keys spread that title again.
 - A step in a tracker's monotonic clock, as after a live migration, makes every server look late, and fades at only 4%.

@@ -27,12 +27,12 @@ Only the chosen options were built.
 
 ## What clocks decide
 
-A write since the trackers' latest start is never replaced by a report, whatever the clocks say: a report with a higher version is then a conflict. Between two concurrent histories that are both older than that start, the later clock wins, and the earlier write is not reported.
+A write since the trackers' latest start is never replaced by a report, whatever the clocks say: a report with a higher version is then a conflict. The lost writes of two foundings are [both reported](bugs/superseded-lost-write.md), and an import takes the later clock's. Between two forks of one founding, the earlier write is not reported, nor is one that is older than the trackers' own.
 A wrong clock can also turn `lost` into `other_cluster`, which is still reported.
 
 ## Cost
 
-Each policy write adds two keys to the control table, one of them for good, and one request by each follower. A poll of the catalogue has one more MAC and about 50 bytes. A follower transfers 1,000 writes or reports 200 between two polls, so that no withdrawal waits.
+Each policy write adds two keys to the control table, one of them for good, and one request by each follower. A poll of the catalogue has one more MAC and about 50 bytes. A follower transfers 1,000 writes or reports 200 between two polls, so that no withdrawal waits. Above 50, it [needs a slot](bugs/policy-download-collapse.md).
 A write by a tracker of release 0.4.0 has no record, and a restore loses it as before.
 
 ## Tests

@@ -17,6 +17,6 @@ Any other write is [only reported](../policy-copies.md), and `policy discard` ta
 
 **Cost.** A lost `peers off` is reported and not applied after a `cluster init` without a backup, under another `cluster_id`, or if the operator abandons a restored cluster for the earlier one's disks.
 
-**Open.** Restore a backup as a drill, run `peers off` there, and later restore production from that backup or an earlier one. These are also the steps of two real losses, with the same keys, records and times, so [no rule can tell them apart](history-8.md). Peers are then off, with a warning, until `policy discard`. Another `cluster_id` prevents it.
+**Open.** Restore a backup as a drill, run `peers off` there, and later restore production from that backup or an earlier one. These are also the steps of two real losses, with the same keys, records and times, so [no rule can tell them apart](history-8.md). Peers are then off, with a warning, until `policy discard`, and `policy import` would adopt all of that drill's writes. Applying nothing before the decision would avoid this, but a restore would then end a real `peers off`. Another `cluster_id` prevents it.
 
 **Tests.** `restore/drill_server_turns_peers_off` in both variants, and three cases of `LostPolicyTest`. The expected failure is `followerOfADrillFromTheRestoredBackupDoesNotTurnPeersOff`.

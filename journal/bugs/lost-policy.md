@@ -8,7 +8,7 @@ Found by a model reading the journal. A restore went back to the backup's policy
 
 **First fix.** Followers stored the times and values of `peers` and `rollout`, and trackers applied a returned restriction. Other levers, `--title` and `--isp` were still lost. A restriction from a follower with an old disk also outlasted the later lost write that had lifted it.
 
-**Fix.** Followers store [every write to the policy](../policy-copies.md), in order. `status` warns of lost ones, and `policy diff`, `import` and `discard` resolve them. The latest lost write to a subject applies meanwhile if it restricts peers.
+**Fix.** Followers store [every write to the policy](../policy-copies.md), in order. `status` warns of lost ones, and `policy diff`, `import` and `discard` resolve them. A cluster's latest lost write to a subject applies meanwhile if it restricts peers.
 A backup has the time at which it began, and `cluster init` prints it.
 
 | Option | Why not |

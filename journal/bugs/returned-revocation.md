@@ -1,6 +1,6 @@
 # returned-revocation: a returning server revokes a user again after an acknowledged undo
 
-Status: fixed
+Status: open
 
 Found by a model [testing the operator's tools](../testing-operations-0.5.md). A user was revoked after the last backup, and the trackers were lost while a server that had stored the revocation was down. After the restore, the operator repeated the revocation, and later ran `subject revoke --undo`. When the server returned, the user was revoked again.
 
@@ -12,6 +12,6 @@ The undo was acknowledged by the restored cluster and never lost, so an earlier 
 
 That rule failed if all trackers restarted between the undo and the follower's return. Starts are now also compared: a revocation takes at least the start of its subject's latest undo, so one with a lower start cannot have followed that undo, whatever the clocks say.
 
-**Limit.** The revocation still wins, with the warning, if the trackers have restarted and either release 0.4.0 wrote it, or the restored trackers' clocks were behind the lost trackers' start. Both orders are then possible, and refusing a user can be undone.
+**Open.** The revocation still wins, with the warning, if the trackers have restarted and either release 0.4.0 wrote it, or the restored trackers' clocks were behind the lost trackers' start. Both orders are then possible, and refusing a user can be undone.
 
-**Tests.** `ReturnedRevocationTest`, `restore/returning_server_reverts_undo`.
+**Tests.** `ReturnedRevocationTest`, `restore/returning_server_reverts_undo`. The expected failure is `undoAndARestartOutlastARevocationOfTheEarlierRelease`.

@@ -8,7 +8,7 @@ Recorded as a limit of [pass binding](../pass-binding.md), and reproduced on rea
 
 **Effect.** That peer answers 403, so a viewer loses one attempt and gets no wrong byte. A restore skips ids, which makes a reuse rare.
 
-**Fix, for viewers that reach the trackers first.** An authentic pass for an id that the catalogue lacks proves a lost history. The tracker that sees one reserves that id, as for a follower's report, and the next registration also skips the gap that follows a loss. One playing viewer so protects the ids in every cache. It costs one MAC for a pass with a higher unknown id.
+**Fix, for viewers that reach the trackers first.** An authentic pass for an id that the catalogue lacks proves a lost history. The tracker that sees one reserves that id, as for a follower's report, and the next registration also skips the gap that follows a loss. One playing viewer so protects the ids in every cache. Passes reserve [only the lower half](pass-exhausts-ids.md) of the ids. It costs one MAC for a pass with a higher unknown id.
 
 | Option | Why not |
 |---|---|

@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /** Hosts one node's replicas of many Raft groups. Methods may be called from any thread. */
 public final class ReplicationHost implements AutoCloseable {
@@ -90,6 +91,14 @@ public final class ReplicationHost implements AutoCloseable {
    */
   public void setNodeIdOwnership(BooleanSupplier ownership) {
     context.transport().setNodeIdOwnership(ownership);
+  }
+
+  /**
+   * Calls to these nodes are no contact with another founding, at either end. {@code isRemovedNode}
+   * runs on an event loop.
+   */
+  public void setRemovedNodes(IntPredicate isRemovedNode) {
+    context.transport().getFoundingGuard().setRemovedNodes(isRemovedNode);
   }
 
   /** Returns the nodes with another founding id that have recently met this one. */

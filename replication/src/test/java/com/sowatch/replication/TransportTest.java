@@ -141,6 +141,18 @@ class TransportTest {
   }
 
   @Test
+  void callToARemovedNodeIsNoContactWithAnotherFounding() throws IOException {
+    Messenger client = startNode("test", 1, 'a');
+    startNode("test", 2, 'a');
+    hosts.getFirst().setFoundingId("first");
+    hosts.getFirst().setRemovedNodes(nodeId -> nodeId == 2);
+    hosts.getLast().setFoundingId("second");
+
+    assertFails(client.sendRequest(2, "echo", REQUEST, TIMEOUT), FoundingGuard.REFUSAL_REASON);
+    assertThat(hosts).allMatch(host -> host.listOtherFoundingNodeIds().isEmpty());
+  }
+
+  @Test
   void anotherClusterIsNoSecondFounding() throws IOException {
     Messenger client = startNode("test", 1, 'a');
     startNode("test2", 2, 'a');

@@ -185,7 +185,8 @@ public final class Tracker implements AutoCloseable {
     new CatalogueRoutes(plane, keys::getKeyRing, maintenance, metadata, downloads).addRoutes(http);
     FollowerRoutes followers = startFollowerRoutes(plane.getStore(), maintenance, http);
     JoinRateRoutes.addRoutes(http, plane, dataPlane);
-    PolicyCopyRoutes.addRoutes(http, config.clusterId(), plane.getStore(), keys::getKeyRing);
+    PolicyCopyRoutes.addRoutes(
+        http, config.clusterId(), plane.getStore(), keys::getKeyRing, downloads);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
     startReports(plane, traffic, http);
     FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane, maps::getTopology));

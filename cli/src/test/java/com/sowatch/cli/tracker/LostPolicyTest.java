@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
@@ -145,6 +146,51 @@ class LostPolicyTest {
     pollCatalogue(single, "server-3", "late-copy.gz");
 
     assertThat(fetchPolicy().peers()).isEqualTo(new PeerPolicy(true, 50));
+  }
+
+  @Test
+  void lostWriteOfTheBackupsValueOutlastsTwoRestores() throws Exception {
+    runPolicyCommands("peers off");
+    pollCatalogue(single, "server-2", "old-copy.gz");
+    runPolicyCommands("peers on");
+    pollCatalogue(single);
+    for (int count = 0; count < 2; count++) {
+      single.restoreBackup(backup);
+      pollCatalogue(single);
+    }
+
+    pollCatalogue(single, "server-2", "old-copy.gz");
+
+    assertThat(fetchPolicy().peers().isEnabled()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, import", "false, discard"})
+  void drillsLaterWriteLiftsNoLostRestrictionBeforeTheDecision(
+      boolean isDrillReportedFirst, String decision) throws Exception {
+    runPolicyCommands("rollout 10");
+    pollCatalogue(single);
+    single.restoreBackup(backup);
+    runPolicyCommands("rollout 50");
+    pollCatalogue(single, "server-2", "drill-copy.gz");
+    single.restoreBackup(backup);
+
+    if (isDrillReportedFirst) {
+      pollCatalogue(single, "server-2", "drill-copy.gz");
+    }
+    pollCatalogue(single);
+    pollCatalogue(single, "server-2", "drill-copy.gz");
+
+    assertThat(fetchPolicy().peers().rolloutPercent()).isEqualTo(10);
+    assertThat(fetchLostWrites())
+        .containsExactly(
+            new LostWrite("sowatch policy rollout 10", Kind.LOST, true),
+            new LostWrite("sowatch policy rollout 50", Kind.LOST, false));
+    runPolicyCommands(decision);
+    pollCatalogue(single);
+    assertThat(fetchPolicy().peers().rolloutPercent())
+        .isEqualTo(decision.equals("import") ? 50 : 100);
+    assertThat(fetchLostWrites()).isEmpty();
   }
 
   @Test

@@ -7,10 +7,14 @@ import com.sowatch.admin.Revocation;
 import com.sowatch.admin.RevocationPoll;
 import com.sowatch.admin.RevocationStatus;
 import com.sowatch.admin.RevocationUpdate;
+import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.server.catalogue.RevocationFollower;
+import com.sowatch.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,19 +129,36 @@ class ReturnedRevocationTest {
       List<Revocation> lost =
           single.client.pollRevocations(new RevocationPoll("", false, List.of())).revocations();
       single.restoreBackup(backup);
-      single.runner.runCommand("subject", "revoke", "undone", "--undo");
-      single.stopTracker();
-      single.startTracker();
 
-      var update =
-          await()
-              .atMost(LoginFixture.TIMEOUT)
-              .ignoreExceptions()
-              .until(
-                  () -> single.client.pollRevocations(new RevocationPoll("", false, lost)),
-                  RevocationUpdate::isCurrent);
-
-      assertThat(update.revocations()).isEmpty();
+      assertThat(returnAfterUndoAndRestart(single, lost).revocations()).isEmpty();
     }
+  }
+
+  @Test
+  @ExpectedFailure("returned-revocation")
+  void undoAndARestartOutlastARevocationOfTheEarlierRelease(@TempDir Path directory)
+      throws Exception {
+    try (var single = new SingleTracker(directory, false)) {
+      KeyRing keyRing = KeyRing.parse(Files.readString(single.getKeyFile()));
+      String id = UUID.randomUUID().toString();
+      String signature =
+          new DocumentSigner(keyRing, "revocations of sowatch").signText(id + "\nundone");
+      List<Revocation> lost = List.of(new Revocation(id, "undone", signature));
+
+      assertThat(returnAfterUndoAndRestart(single, lost).revocations()).isEmpty();
+    }
+  }
+
+  private static RevocationUpdate returnAfterUndoAndRestart(
+      SingleTracker single, List<Revocation> lost) throws Exception {
+    single.runner.runCommand("subject", "revoke", "undone", "--undo");
+    single.stopTracker();
+    single.startTracker();
+    return await()
+        .atMost(LoginFixture.TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () -> single.client.pollRevocations(new RevocationPoll("", false, lost)),
+            RevocationUpdate::isCurrent);
   }
 }

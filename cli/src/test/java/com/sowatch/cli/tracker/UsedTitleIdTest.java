@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Stamp;
@@ -35,6 +36,21 @@ class UsedTitleIdTest {
   @ValueSource(booleans = {false, true})
   void onlyAnAuthenticPassReservesTheIdsOfALostHistory(boolean isAuthentic, @TempDir Path directory)
       throws Exception {
+    int titleId = registerAfterPass(LOST_TITLE_ID, isAuthentic, directory);
+
+    assertThat(titleId > LOST_TITLE_ID).isEqualTo(isAuthentic);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Limits.MAX_TITLE_ID / 2, Limits.MAX_TITLE_ID})
+  void passCannotExhaustTheTitleIds(int passTitleId, @TempDir Path directory) throws Exception {
+    assertThat(registerAfterPass(passTitleId, true, directory))
+        .isLessThan(Limits.MAX_TITLE_ID * 3 / 5);
+  }
+
+  /** Returns the id of the first title, which is registered after an exchange with such a pass. */
+  private static int registerAfterPass(int passTitleId, boolean isAuthentic, Path directory)
+      throws Exception {
     try (var single = new SingleTracker(directory, false);
         var ports = PortBlock.reserve();
         var http = HttpClient.newHttpClient()) {
@@ -48,7 +64,7 @@ class UsedTitleIdTest {
           (isAuthentic ? keyRing : KeyRing.generate())
               .deriveAccessKeys()
               .createSigner()
-              .signPass(VIEWER_ID, LOST_TITLE_ID, expiry.getEpochSecond());
+              .signPass(VIEWER_ID, passTitleId, expiry.getEpochSecond());
       var exchange =
           new Exchange(0, 1, 1, Purpose.HEARTBEAT, Stamp.NONE, 1, null, null, Usage.NONE, 0);
       String url = ExchangeJson.resolveBaseUrl(URI.create("http://" + ports.getAddress(0)), pass);
@@ -60,9 +76,7 @@ class UsedTitleIdTest {
       assertThat(http.send(request.build(), BodyHandlers.discarding()).statusCode()).isEqualTo(200);
 
       var registration = new TitleRegistration("film", "1".repeat(64), 5_000, 1_000, 2_000);
-      int titleId = single.client.registerTitle(registration).title().id();
-
-      assertThat(titleId > LOST_TITLE_ID).isEqualTo(isAuthentic);
+      return single.client.registerTitle(registration).title().id();
     }
   }
 }

@@ -52,6 +52,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Returns the node id of the peer that sent {@code hello}. */
   abstract int readPeerId(Frame hello);
 
+  /** Returns whether the client has called a removed node, given the peer's {@code hello}. */
+  abstract boolean targetsRemovedNode(Frame hello);
+
   /** Called on the event loop for each frame other than a keepalive. */
   abstract void handleFrame(Channel channel, Frame frame);
 
@@ -112,7 +115,10 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       handleFrame(context.channel(), frame);
     } else {
       if (frame.kind() == Frame.Kind.HELLO) {
-        guard.recordConflict(readPeerId(frame));
+        // Any cluster may use a removed node's address.
+        if (!targetsRemovedNode(frame)) {
+          guard.recordConflict(readPeerId(frame));
+        }
         if (this instanceof InboundConnection) {
           handleFrame(context.channel(), frame); // The response tells the client the cause.
         }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 
 /**
  * Keeps apart two clusters that have the same cluster id and keys but were founded separately.
@@ -26,6 +27,7 @@ public final class FoundingGuard {
 
   private final Map<Integer, Long> conflictExpiriesNs = new ConcurrentHashMap<>();
   private volatile String foundingId = "";
+  private volatile IntPredicate isRemovedNode = _ -> false;
 
   public static String createFoundingId() {
     return ID_PREFIX + UUID.randomUUID();
@@ -40,6 +42,10 @@ public final class FoundingGuard {
     foundingId = newId;
   }
 
+  public void setRemovedNodes(IntPredicate newIsRemovedNode) {
+    isRemovedNode = newIsRemovedNode;
+  }
+
   /** Returns the nodes of other foundings with which a connection was recently attempted. */
   public List<Integer> listConflictingNodeIds() {
     conflictExpiriesNs.values().removeIf(expiryNs -> System.nanoTime() - expiryNs > 0);
@@ -48,6 +54,10 @@ public final class FoundingGuard {
 
   String getFoundingId() {
     return foundingId;
+  }
+
+  boolean isRemovedNode(int nodeId) {
+    return isRemovedNode.test(nodeId);
   }
 
   boolean isCompatible(String peerFoundingId) {

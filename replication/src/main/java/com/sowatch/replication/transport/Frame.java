@@ -36,6 +36,13 @@ record Frame(Kind kind, long id, String text, byte[] payload) {
     this(kind, id, text.substring(0, Math.min(text.length(), MAX_TEXT_CHARS)), new byte[0]);
   }
 
+  /** A hello to a removed node has a payload of one byte, which release 0.4.0 ignores. */
+  static Frame createHello(int senderId, String greeting, boolean isToRemovedNode) {
+    return isToRemovedNode
+        ? new Frame(Kind.HELLO, senderId, greeting, new byte[1])
+        : new Frame(Kind.HELLO, senderId, greeting);
+  }
+
   /** Names the protocol version and the node that a client expects at an address. */
   static String formatGreeting(String clusterId, int nodeId) {
     return "protocol 1, cluster " + clusterId + ", node " + nodeId;
@@ -45,6 +52,10 @@ record Frame(Kind kind, long id, String text, byte[] payload) {
   boolean greetsOtherCluster(String greeting) {
     return kind == Kind.HELLO
         && !text.startsWith(greeting.substring(0, greeting.lastIndexOf(' ') + 1));
+  }
+
+  boolean greetsRemovedNode() {
+    return kind == Kind.HELLO && payload.length > 0;
   }
 
   static LengthFieldBasedFrameDecoder createSplitter() {

@@ -49,6 +49,11 @@ final class InboundConnection extends Connection {
   }
 
   @Override
+  boolean targetsRemovedNode(Frame hello) {
+    return hello.greetsRemovedNode();
+  }
+
+  @Override
   void handleFrame(Channel channel, Frame frame) {
     if (frame.kind() == Frame.Kind.HELLO) {
       if (frame.text().equals(greeting)) {

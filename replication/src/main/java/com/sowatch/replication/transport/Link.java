@@ -98,7 +98,8 @@ final class Link {
     }
     nextConnectNanos = nowNanos + RECONNECT_INTERVAL_NANOS;
     String greeting = Frame.formatGreeting(settings.clusterId(), nodeId);
-    var hello = new Frame(Frame.Kind.HELLO, settings.nodeId(), greeting);
+    var hello =
+        Frame.createHello(settings.nodeId(), greeting, context.guard().isRemovedNode(nodeId));
     connection = new OutboundConnection(loop, context, address, nodeId, lane, hello);
     connectedAddress = address;
     relocationNanos = null;

@@ -28,6 +28,7 @@ final class OutboundConnection extends Connection {
   private final int nodeId;
   private final Lane lane;
   private final String greeting;
+  private final boolean isToRemovedNode;
   private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
   private final ChannelFuture connectFuture;
   private long nextRequestId;
@@ -47,6 +48,7 @@ final class OutboundConnection extends Connection {
     this.nodeId = nodeId;
     this.lane = lane;
     this.greeting = hello.text();
+    isToRemovedNode = hello.greetsRemovedNode();
     connectFuture =
         new Bootstrap()
             .group(loop)
@@ -113,6 +115,11 @@ final class OutboundConnection extends Connection {
   @Override
   int readPeerId(Frame hello) {
     return nodeId;
+  }
+
+  @Override
+  boolean targetsRemovedNode(Frame hello) {
+    return isToRemovedNode;
   }
 
   @Override

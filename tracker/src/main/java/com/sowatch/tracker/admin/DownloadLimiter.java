@@ -31,7 +31,7 @@ public final class DownloadLimiter {
   /** One page's response. */
   @FunctionalInterface
   interface PageSender {
-    void sendPage() throws IOException;
+    void sendPage() throws IOException, InterruptedException;
   }
 
   public DownloadLimiter() {
@@ -55,7 +55,7 @@ public final class DownloadLimiter {
    * @param hasPriority whether it may take one of the reserved slots, which are half as many again
    */
   void sendPage(Object downloadId, boolean hasPriority, boolean isLast, PageSender sender)
-      throws IOException {
+      throws IOException, InterruptedException {
     acquireSlot(downloadId, hasPriority);
     boolean continues = false;
     try {

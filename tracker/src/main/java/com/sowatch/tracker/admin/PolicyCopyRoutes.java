@@ -20,28 +20,49 @@ import java.util.function.Supplier;
 
 /** The followers' copies of the policy, and the operator's decisions about lost writes. */
 public final class PolicyCopyRoutes {
+  private static final int MAX_SMALL_WRITE_COUNT = 50;
+
   private PolicyCopyRoutes() {}
 
   public static void addRoutes(
-      HttpService http, String clusterId, ControlStore store, Supplier<KeyRing> keyRing) {
+      HttpService http,
+      String clusterId,
+      ControlStore store,
+      Supplier<KeyRing> keyRing,
+      DownloadLimiter downloads) {
     Supplier<PolicySigner> signer =
         () -> new PolicySigner(new DocumentSigner(keyRing.get(), "catalogue"), clusterId);
     var log = new PolicyLog(store);
     var lostWrites = new LostWrites(store);
-    Routes.addJsonRoute(
+    Routes.addRoute(
         http,
         "GET",
         PolicyUpdate.PATH,
         Access.ACCOUNT,
-        call ->
-            log.readUpdate(
-                Objects.requireNonNullElse(call.getQueryParameter("after"), ""), signer.get()));
-    Routes.addJsonRoute(
+        call -> {
+          PolicySigner pageSigner = signer.get();
+          PolicyUpdate page =
+              log.selectPage(
+                  Objects.requireNonNullElse(call.getQueryParameter("after"), ""), pageSigner);
+          admitTransfer(
+              call,
+              page.writes().size(),
+              downloads,
+              () -> call.sendJson(pageSigner.signPage(page)));
+        });
+    Routes.addRoute(
         http,
         "POST",
         PolicyUpdate.PATH,
         Access.ACCOUNT,
-        call -> lostWrites.reportWrites(readWrites(call), signer.get()));
+        call -> {
+          List<PolicyWrite> writes = readWrites(call);
+          admitTransfer(
+              call,
+              writes.size(),
+              downloads,
+              () -> call.sendJson(lostWrites.reportWrites(writes, signer.get())));
+        });
     Routes.addReadRoute(http, LostWrite.PATH, Access.OPERATOR, store, _ -> lostWrites.listWrites());
     Routes.addWriteRoute(
         http,
@@ -55,6 +76,18 @@ public final class PolicyCopyRoutes {
         "/v1/policy/discard",
         store,
         (_, guard) -> lostWrites.resolveWrites(guard, false));
+  }
+
+  /** After a restore or a rotation of keys, all followers transfer the policy at once. */
+  private static void admitTransfer(
+      HttpCall call, int writeCount, DownloadLimiter downloads, DownloadLimiter.PageSender sender)
+      throws IOException, InterruptedException {
+    call.checkClientConnected();
+    if (writeCount <= MAX_SMALL_WRITE_COUNT) {
+      sender.sendPage();
+    } else {
+      downloads.sendPage(call, false, true, sender);
+    }
   }
 
   private static List<PolicyWrite> readWrites(HttpCall call) throws IOException {

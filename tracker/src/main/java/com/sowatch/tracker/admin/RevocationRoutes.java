@@ -83,7 +83,7 @@ public final class RevocationRoutes {
   }
 
   private static void sendUpdate(HttpCall call, RevocationUpdate update, DownloadLimiter downloads)
-      throws IOException {
+      throws IOException, InterruptedException {
     call.checkClientConnected();
     if (update.revocations() == null || update.revocations().size() <= MAX_SMALL_LIST_SIZE) {
       call.sendJson(update);

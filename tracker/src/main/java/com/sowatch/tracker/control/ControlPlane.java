@@ -107,6 +107,7 @@ public final class ControlPlane implements AutoCloseable {
     duplicates = new DuplicateIdDetector(settings.self(), layout, store::isFollowingLeader, rpc);
     host.setNodeIdOwnership(() -> !layout.hasValue() || duplicates.ownsNodeId());
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);
+    host.setRemovedNodes(announcer::isRemovedNode);
     retiredNodes = new RetiredNodes(rpc);
     var seeds = new Seeds(settings, store, rpc, this::findData);
     founder = new ClusterFounder(store, seeds);

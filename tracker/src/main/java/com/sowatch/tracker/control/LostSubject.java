@@ -3,12 +3,14 @@ package com.sowatch.tracker.control;
 import com.sowatch.admin.LostWrite;
 import com.sowatch.admin.LostWrite.Kind;
 import com.sowatch.admin.PolicyWrite;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writes to one subject that followers have reported: the latest of each {@link Kind}.
+ * The writes to one subject that followers have reported: the latest of each {@link Kind}, and the
+ * latest lost one of each cluster, since one of those may have been a test cluster.
  *
  * @param ownValue the trackers' value, which a discard restores
  */
@@ -17,10 +19,15 @@ record LostSubject(String subject, String ownValue, List<Report> reports) {
   record Report(PolicyWrite write, Kind kind, boolean isPending) {
     /** Anyone can choose an unverified version, so a decision about it covers no other. */
     boolean covers(PolicyWrite other, Kind otherKind) {
-      return kind == otherKind
+      return sharesHistory(other, otherKind)
           ? write.version() == other.version()
               || (write.version() > other.version() && (isPending || kind != Kind.UNVERIFIED))
           : write.version() == other.version() && kind != Kind.UNVERIFIED;
+    }
+
+    private boolean sharesHistory(PolicyWrite other, Kind otherKind) {
+      return kind == otherKind
+          && (kind != Kind.LOST || write.foundingTimeMs() == other.foundingTimeMs());
     }
   }
 
@@ -32,7 +39,10 @@ record LostSubject(String subject, String ownValue, List<Report> reports) {
     return new LostSubject(
         subject,
         ownValue,
-        Stream.concat(reports.stream().filter(each -> each.kind != report.kind), Stream.of(report))
+        Stream.concat(
+                reports.stream().filter(each -> !each.sharesHistory(report.write, report.kind)),
+                Stream.of(report))
+            .sorted(Comparator.comparingLong(each -> each.write.version()))
             .toList());
   }
 
@@ -44,10 +54,14 @@ record LostSubject(String subject, String ownValue, List<Report> reports) {
         reports.stream().map(each -> new Report(each.write, each.kind, false)).toList());
   }
 
-  /** Returns the state after the import of {@code write}. Other reports still need a decision. */
+  /** Returns the state after the import of {@code write}. Other kinds still need a decision. */
   LostSubject adoptWrite(PolicyWrite write) {
-    return new LostSubject(subject, write.value(), reports)
-        .addReport(new Report(write, Kind.LOST, false));
+    return new LostSubject(
+        subject,
+        write.value(),
+        reports.stream()
+            .map(each -> each.kind == Kind.LOST ? new Report(each.write, each.kind, false) : each)
+            .toList());
   }
 
   boolean isPending() {
@@ -55,20 +69,17 @@ record LostSubject(String subject, String ownValue, List<Report> reports) {
   }
 
   @Nullable PolicyWrite findImportableWrite() {
-    return reports.stream()
-        .filter(each -> each.isPending && each.kind == Kind.LOST)
-        .map(Report::write)
-        .findAny()
-        .orElse(null);
+    return streamLostWrites().max(Comparator.comparingLong(PolicyWrite::version)).orElse(null);
   }
 
   /** A lost restriction of peers applies until the decision, as a lost withdrawal does. */
   String computeEffectiveValue() {
-    PolicyWrite write = findImportableWrite();
     PolicyLever lever = PolicyLever.findLever(subject);
-    return write != null && lever != null && lever.restrictsPeers(write.value(), ownValue)
-        ? write.value()
-        : ownValue;
+    return streamLostWrites()
+        .map(PolicyWrite::value)
+        .reduce(
+            ownValue,
+            (value, lost) -> lever != null && lever.restrictsPeers(lost, value) ? lost : value);
   }
 
   Stream<LostWrite> describeWrites() {
@@ -81,6 +92,14 @@ record LostSubject(String subject, String ownValue, List<Report> reports) {
                     ? Revocations.formatCommand(subject)
                     : lever.formatCommand(subject, each.write.value()),
                 each.kind,
-                each.kind == Kind.LOST && !computeEffectiveValue().equals(ownValue)));
+                each.kind == Kind.LOST
+                    && each.write.value().equals(computeEffectiveValue())
+                    && !each.write.value().equals(ownValue)));
+  }
+
+  private Stream<PolicyWrite> streamLostWrites() {
+    return reports.stream()
+        .filter(each -> each.isPending && each.kind == Kind.LOST)
+        .map(Report::write);
   }
 }

@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class LostWrites {
   private static final String KEY_PREFIX = "lost-writes/";
 
-  /** Any follower can invent unverified writes. Followers keep those beyond this many subjects. */
-  private static final int MAX_UNVERIFIED_COUNT = 20_000;
+  /**
+   * Any follower can invent unverified writes, and keeps them while the pending subjects have this
+   * many characters. That is enough for 10,000 revocations and as many writes to the policy.
+   */
+  private static final int MAX_PENDING_CHARS = 8_000_000;
 
   private static final int MAX_UNVERIFIED_SUBJECT_LENGTH = 1_024;
   private static final int DECISION_BATCH_SIZE = 500;
@@ -119,7 +122,8 @@ public final class LostWrites {
       }
     }
     if (!unknown.isEmpty()) {
-      pending.addAll(commitReports(unknown, isAuthentic));
+      boolean isOmitted = unknown.stream().noneMatch(isAuthentic) && isFull();
+      pending.addAll(isOmitted ? unknown : commitReports(unknown, isAuthentic));
     }
     return pending;
   }
@@ -129,10 +133,9 @@ public final class LostWrites {
     store.confirmCopy();
     store.getFeatureVersion().completeUpgrade();
     store.getColdStartDetector().checkStart(store);
-    boolean isFull =
-        !writes.stream().allMatch(isAuthentic)
-            && streamSubjects().filter(LostSubject::isPending).count() >= MAX_UNVERIFIED_COUNT;
     return store.runTransaction(draft -> {
+      // Concurrent reports may have filled the table while this one waited.
+      boolean isFull = !writes.stream().allMatch(isAuthentic) && isFull();
       var edit = new PolicyEdit(draft);
       List<PolicyWrite> pending = new ArrayList<>();
       // A draft does not read its own writes.
@@ -148,6 +151,14 @@ public final class LostWrites {
       edit.writePolicy();
       return pending;
     });
+  }
+
+  private boolean isFull() {
+    return store.getValues(KEY_PREFIX).values().stream()
+            .filter(text -> Json.MAPPER.readValue(text, LostSubject.class).isPending())
+            .mapToLong(String::length)
+            .sum()
+        >= MAX_PENDING_CHARS;
   }
 
   private Kind findOrigin(PolicyWrite write, Predicate<PolicyWrite> isAuthentic) {
@@ -178,7 +189,8 @@ public final class LostWrites {
         changed.containsKey(subject) ? changed.get(subject) : readSubject(draft, edit, subject);
     Report report = lost.findCoveringReport(write, kind);
     if (report == null) {
-      report = new Report(write, kind, !write.value().equals(lost.ownValue()));
+      // Also if it has the trackers' value, since it may supersede another follower's write.
+      report = new Report(write, kind, true);
       changed.put(subject, lost.addReport(report));
     }
     return report.isPending();

@@ -108,6 +108,11 @@ final class NodeAnnouncer {
     return relocations.keySet();
   }
 
+  boolean isRemovedNode(int nodeId) {
+    TrackerNode node = findLayoutNode(nodeId);
+    return node != null && node.state() == TrackerNode.State.REMOVED;
+  }
+
   /** An announcement overrides the layout, whose update may need the vote of the moved node. */
   @Nullable Endpoint findAddress(int nodeId) {
     Relocation relocation = relocations.get(nodeId);
@@ -154,7 +159,11 @@ final class NodeAnnouncer {
   }
 
   private @Nullable Endpoint findLayoutAddress(int nodeId) {
-    TrackerNode node = layout.hasValue() ? layout.getValue().nodes().get(nodeId) : null;
+    TrackerNode node = findLayoutNode(nodeId);
     return node == null ? null : node.replicationAddress();
+  }
+
+  private @Nullable TrackerNode findLayoutNode(int nodeId) {
+    return layout.hasValue() ? layout.getValue().nodes().get(nodeId) : null;
   }
 }

@@ -31,7 +31,7 @@ public final class PolicyLog {
   private record Snapshot(Head head, List<Entry> entries) {}
 
   private final ControlStore store;
-  private volatile Snapshot snapshot = new Snapshot(parseHead(null), List.of());
+  private Snapshot snapshot = new Snapshot(parseHead(null), List.of());
 
   public PolicyLog(ControlStore store) {
     this.store = store;
@@ -71,8 +71,8 @@ public final class PolicyLog {
     return "policy/" + subject;
   }
 
-  /** Returns the writes that follow {@code position}, or the first ones if it is unknown. */
-  public PolicyUpdate readUpdate(String position, PolicySigner signer) throws InterruptedException {
+  /** Returns the unsigned writes after {@code position}, or the first ones if it is unknown. */
+  public PolicyUpdate selectPage(String position, PolicySigner signer) throws InterruptedException {
     Long knownSequence = findSequence(position, signer);
     if (knownSequence == null) {
       store.confirmCopy();
@@ -87,7 +87,7 @@ public final class PolicyLog {
     boolean isSnapshot = knownSequence == null;
     String unchangedPosition = isSnapshot ? "" : position;
     return new PolicyUpdate(
-        entries.stream().map(each -> signer.signWrite(each.write)).toList(),
+        entries.stream().map(Entry::write).toList(),
         entries.isEmpty() ? unchangedPosition : signer.formatPosition(entries.getLast().id),
         isSnapshot,
         entries.size() < PAGE_SIZE);
@@ -141,7 +141,8 @@ public final class PolicyLog {
     return text != null && position.equals(signer.formatPosition(id)) ? Long.valueOf(text) : null;
   }
 
-  private Snapshot readSnapshot() {
+  /** Every follower calls this after a write, and only the first parses the entries. */
+  private synchronized Snapshot readSnapshot() {
     Snapshot current = snapshot;
     Head head;
     List<String> texts;

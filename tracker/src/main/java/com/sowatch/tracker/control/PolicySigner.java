@@ -1,11 +1,20 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.admin.PolicyUpdate;
 import com.sowatch.admin.PolicyWrite;
 import com.sowatch.protocol.auth.DocumentSigner;
 import java.util.List;
 
 /** Signs the policy's writes with the catalogue's {@code signer}, for one cluster id. */
 public record PolicySigner(DocumentSigner signer, String clusterId) {
+  public PolicyUpdate signPage(PolicyUpdate page) {
+    return new PolicyUpdate(
+        page.writes().stream().map(this::signWrite).toList(),
+        page.position(),
+        page.isSnapshot(),
+        page.isLast());
+  }
+
   PolicyWrite signWrite(PolicyWrite write) {
     return write.withSignature(signer.signText(formatWrite(write)));
   }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * lease renewals and range extensions all answer a demand. Not thread-safe.
  */
 final class GrantChecker {
+  /** Any server can sign a pass, and a reservation is permanent, so half of the ids stay free. */
+  private static final int MAX_RESERVED_TITLE_ID = Limits.MAX_TITLE_ID / 2;
+
   /** The viewer needs a new descriptor first, or has to close the title. */
   private static final int RETRY_MS = 2_000;
 
@@ -77,7 +80,7 @@ final class GrantChecker {
 
   /** An expired pass also proves that its id was assigned. */
   private void recordUnknownTitle(AccessPass pass, NodeState node) {
-    if (pass.titleId() <= Limits.MAX_TITLE_ID && signer.isAuthentic(pass)) {
+    if (pass.titleId() <= MAX_RESERVED_TITLE_ID && signer.isAuthentic(pass)) {
       node.maxUnknownTitleId.accumulateAndGet(pass.titleId(), Math::max);
     }
   }

@@ -12,7 +12,7 @@ class DownloadLimiterTest {
   private final DownloadLimiter limiter = new DownloadLimiter(2, () -> nowMs);
 
   @Test
-  void downloadKeepsItsSlotUntilItsLastPage() throws IOException {
+  void downloadKeepsItsSlotUntilItsLastPage() throws Exception {
     assertThat(trySendPage("first", false, false)).isTrue();
     assertThat(trySendPage("second", false, false)).isTrue();
     assertThat(trySendPage("third", false, false)).isFalse();
@@ -25,7 +25,7 @@ class DownloadLimiterTest {
   }
 
   @Test
-  void reservedSlotsAreBoundedToo() throws IOException {
+  void reservedSlotsAreBoundedToo() throws Exception {
     trySendPage("first", false, false);
     trySendPage("second", false, false);
 
@@ -34,7 +34,7 @@ class DownloadLimiterTest {
   }
 
   @Test
-  void abandonedAndFailedDownloadsLoseTheirSlots() throws IOException {
+  void abandonedAndFailedDownloadsLoseTheirSlots() throws Exception {
     trySendPage("abandoned", false, false);
     assertThatIOException()
         .isThrownBy(() ->
@@ -55,7 +55,7 @@ class DownloadLimiterTest {
   }
 
   private boolean trySendPage(String downloadId, boolean hasPriority, boolean isLast)
-      throws IOException {
+      throws Exception {
     try {
       limiter.sendPage(downloadId, hasPriority, isLast, () -> {});
       return true;

@@ -8,8 +8,11 @@ import com.sowatch.core.PeerPolicy;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.io.Json;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostWritesTest extends DivergenceFixture {
   private final PolicySigner policySigner = new PolicySigner(signer, "cluster");
@@ -33,6 +36,24 @@ class LostWritesTest extends DivergenceFixture {
 
     assertThat(node.store.getValue(ControlPlane.POLICY_KEY)).isEqualTo(policy);
     assertThat(lostWrites.reportWrites(List.of(forged), policySigner)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"false", "true"})
+  void forgedWritesTakeALimitedPartOfTheTable(String value) throws Exception {
+    var lostWrites = new LostWrites(node.store);
+    for (int batch = 0; batch < 40; batch++) {
+      String prefix = PolicyLever.SERVER_ONLY_ISPS.formatSubject("x".repeat(900) + batch + "-");
+      List<PolicyWrite> writes =
+          IntStream.range(0, PolicyWrite.MAX_REPORT_SIZE)
+              .mapToObj(index -> new PolicyWrite(prefix + index, value, 1, 0, 0, "forged"))
+              .toList();
+      lostWrites.reportWrites(writes, policySigner);
+    }
+
+    assertThat(
+            node.store.getValues("lost-writes/").values().stream().mapToInt(String::length).sum())
+        .isLessThan(10_000_000);
   }
 
   @Test
