@@ -10,6 +10,6 @@ Found by a model [testing the clients and connectors](../testing-clients-0.5.md)
 
 **Fix.** Once the origin has answered the first, files of up to 1 KiB are fetched 32 at a time. After a refusal the overlap falls to 3, as before. The read took 2.1 s (one run). This also helps titles that are already published, and the servers' copies.
 
-**Open.** A block of 2,340 files of 7 bytes still needs 74 rounds, or 11 s, and a page still has its browser's limit of connections. Only fewer requests would help: tiny segments could go into the file index, like initialization data. That changes such a title's digest, so publishing unchanged content again would replace it. It was not built.
+**Open.** A block of 2,340 files of 7 bytes still needs 74 rounds, or 11 s, and a page still has its browser's limit of connections. Only fewer requests would help: tiny segments could go into the file index, like initialization data. That helps no published title, and gives unchanged content another digest. It was not built.
 
 **Tests.** `origins/subtitle_segments_stall_playback` and `OriginOverlapTest.smallFilesAreRequested32AtATimeAfterTheFirst`. `blockOfEmptySubtitlesArrivesWithinTheDeadline` is the expected failure.
