@@ -108,3 +108,12 @@ H4: intervals with an offer can be 13 or 20 s. C25: a dormant peer renews within
 
 ## After the fixes that followed
 **Question.** The heap's budget, the reports' deduplication, the balancer's targets and the moves of idle peers have changed since. Does `homes-zone-12` still meet the gate, and are holdings intact after a zone's loss that comes before its audit? One run on the same 36 machines answers that.
+
+7300167c ran once, with seed 9101, and took 112 core-hours. The tracker and the zone were cut off, 1.6 and 0.6 s after the scenario's times, and the tracker was then killed and emptied. No generator was replaced. The trackers had 1 to 13% of steal before the faults.
+
+| Gate | Violations; audits | Late pieces | Refused | Rise of the server share | Unanswered, worst 10 s | Worst p99 after the tracker's loss; the zone's |
+|---|---|---|---|---|---|---|
+| Met | 0; 316,158 | 2 of 13M | 0.00001% | 0.6 points | 0.18% | 0.36; 0.78 s |
+
+No planned move fell in the 15 s after the zone's loss, and the seconds from 18 to 25 had no peak. The machines were also calmer than in runs 2 to 4, so this does not show that the earlier peak is gone.
+Trackers used 10.2 cores before the faults, against 9.0 and 9.6 on other machines. The delivery cost was 20.0%, against 19.0 and 19.1% on other seeds.
