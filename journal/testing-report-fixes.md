@@ -8,7 +8,7 @@ All five came with those fixes, and are fixed: [report-exhausts-heap](bugs/repor
 
 ## What held
 - A withdrawal and a deletion during playback gave exact bytes and one start: with current programs, with viewers of 92c502a9, and with its trackers. Each ran once. The older viewers' last reports also add to the bound of duplicates.
-- The system tests of the fixed bugs passed after these changes, once each, except for `restart_inflates_cross_isp_share`. It ended in its setup with an offload of 9%, on a busy machine, although its share was exact.
+- The system tests of the fixed bugs passed after these changes, once each, except for `restart_inflates_cross_isp_share`. It ended in its setup with an offload of 9%, on one core of a busy machine, although its share was exact. On two cores it passed with an offload of 53%, while the code before the fix failed.
 
 ## The cost of a failover's reports
 Three real trackers shared two cores of a busy machine. 500 scripted viewers sent 100,000 reports in 20 s, which is about what a new leader gets from 100,000 viewers. So the deduplication had its full load, but the shard did not. Each row is one run.
