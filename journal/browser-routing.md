@@ -37,7 +37,8 @@ The package used a request filter that gave each URL a scheme of its own. Shaka 
 | Compare the playlists | Not enough: two encodes with the same settings have equal playlists |
 | Take over only if `url` is an origin of the title | Not enough: titles on servers have none |
 | That, or else compare the playlists and one read of each track | Used first. It passes two editions that differ in one scene, and [an origin that redirects](bugs/redirected-start.md) |
-| Compare all that the player has loaded, up to 16 segments, and refuse playlists that redirect | Chosen |
+| Request again all that the player has loaded, up to 16 segments, compare it, and refuse playlists that redirect | Used next. It [needs the CDN](bugs/return-needs-cdn.md), which may [answer differently](bugs/occasional-redirect.md) the second time |
+| The same checks on the final URL and the hash of the player's own responses | Chosen. It costs a SHA-256 of each bypassed response, and saves the second download from the CDN |
 
 ## The bundle's size
 

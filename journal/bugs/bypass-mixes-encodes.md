@@ -10,6 +10,6 @@ The page started from `url` during an outage of the account service, and the tit
 
 **Fix.** It compares everything that the player has loaded by itself since the entry, so what the viewer has seen is the title's. After a difference the player stays bypassed. [browser-routing](../browser-routing.md) has the options.
 
-**Cost.** Unless `url` is one of the title's origins, those segments are downloaded twice more while the player waits. After more than 16, it stays with `url` until it loads the title again.
+**Cost.** Unless `url` is one of the title's origins, those segments are read from the title while the player waits. After more than 16, it stays with `url`. A bypassed player has its own buffer limit, so that is common on a fast link.
 
 **Tests.** `web/test/players.test.js`, whose case "edition" was the expected failure, and `system-tests/browser/replacement_after_bypassed_start.py`.

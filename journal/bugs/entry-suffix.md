@@ -8,6 +8,6 @@ Found by a model testing the browser package. With the `url` `/1/index.m3u8` and
 
 **Fix.** Under an origin's directory, the path is known. Otherwise, if several paths end `url`, the page reads `url` and takes the file that equals it, or else the shortest path.
 
-**Cost.** One request in that case only.
+**Cost.** One request in that case only, [in the first session](entry-changes.md). If it fails, a `url` that names a rendition gets the master playlist.
 
 **Tests.** `web/test/players.test.js`, "gets the playlist ... if the paths of two end its url", and `browser/directory_name_selects_rendition`.

@@ -7,6 +7,6 @@ After a withdrawal the state is `refused`, but the player plays on, also after a
 
 **Cause.** The player resolves that playlist's segments against the edge host. Only a bypass of the entry playlist leaves the page in doubt, so `Viewer.claimUrl` takes those URLs for other content.
 
-**Fix.** Every bypass leaves the page in doubt, and a playlist that redirects prevents the return. Segments are still compared only after a bypassed entry.
+**Fix.** Every bypass leaves the page in doubt, and a playlist that [was redirected](occasional-redirect.md) prevents the return. Segments are still compared only after a bypassed entry.
 
 **Tests.** `web/test/players.test.js`, "stays bypassed after it has loaded a rendition's playlist that redirects", and `system-tests/browser/redirected_bypass_escapes_sowatch.py`.

@@ -8,6 +8,6 @@ Found by a model testing the trackers. Only the servers' datagrams took 400 ms l
 
 **Fix.** Each serving thread also follows the clocks of up to 1,024 viewers. If over 70% of their datagrams in the period are under 100 ms late, there is no queue. It allows them a drift of only 0.1%, because 4% of a viewer's interval would hide 400 ms.
 
-**Cost.** A hash and three array reads for each offer of a viewer. Viewers that first appear behind a standing queue look undelayed, but get a slot only after its holder has been silent for a minute.
+**Cost.** A hash and three array reads for each offer of a viewer. Viewers that first appear behind a standing queue look undelayed. They get a slot only if it is free, or after its holder has been silent for a minute. [Simulated crowds](../testing-page-and-move-fixes.md) that met free slots were served as well as before.
 
 **Tests.** `QueueLimitEstimatorTest.viewersClocksTellTheServersOwnDelayFromAQueue` and `core/late_servers_cause_false_overload`.

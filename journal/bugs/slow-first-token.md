@@ -8,4 +8,6 @@ Found by a model testing the login in browsers. With a `getToken` that takes 6 s
 
 **Fix.** A page waits as long for its first token, and keeps a later one that comes late for its next request.
 
+**Cost.** A first call that never settles delays the start by 10 minutes, where a second call used to follow after 5 s. With `url`, the player loads from there meanwhile, also for a user who will be refused.
+
 **Tests.** `web/test/access.test.js`, "waits for a first token", and `system-tests/browser/slow_first_token_refuses_user.py`.

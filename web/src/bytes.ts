@@ -33,7 +33,7 @@ export function areEqual(first: Uint8Array, second: Uint8Array): boolean {
   );
 }
 
-export async function hashBytes(bytes: Bytes): Promise<Bytes> {
+export async function hashBytes(bytes: BufferSource): Promise<Bytes> {
   return new Uint8Array(await crypto.subtle.digest("SHA-256", bytes));
 }
 

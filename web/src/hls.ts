@@ -1,7 +1,8 @@
 import type Hls from "hls.js";
 import type { HlsConfig, Loader, LoaderCallbacks, LoaderConfiguration } from "hls.js";
 import type { LoaderContext, LoaderStats } from "hls.js";
-import type { Bytes } from "./bytes.js";
+import { joinBytes, type Bytes } from "./bytes.js";
+import type { BypassListener } from "./encode-check.js";
 import { convertError } from "./errors.js";
 import { Router } from "./router.js";
 import type { Viewer } from "./viewer.js";
@@ -120,9 +121,9 @@ class SowatchLoader implements Loader<LoaderContext> {
         if (signal.aborted) {
           return;
         }
-        if (!file) {
+        if (typeof file === "function") {
           stats.loading.start = stats.loading.first = stats.loaded = 0;
-          this.fallback.load(context, config, callbacks);
+          this.fallback.load(context, config, observeOutcome(callbacks, file));
           return;
         }
         recordProgress(file.bytes.length, file.bytes.length);
@@ -160,6 +161,37 @@ class SowatchLoader implements Loader<LoaderContext> {
     this.controller.abort();
     this.fallback.destroy();
   }
+}
+
+function observeOutcome(
+  callbacks: LoaderCallbacks<LoaderContext>,
+  listener: BypassListener,
+): LoaderCallbacks<LoaderContext> {
+  const { onProgress } = callbacks;
+  // With the option `progressive`, the body comes in chunks that hls.js transfers to its worker.
+  const chunks: Bytes[] = [];
+  return {
+    ...callbacks,
+    ...(onProgress && {
+      onProgress(stats, context, data, details) {
+        chunks.push(new Uint8Array(data as ArrayBuffer).slice());
+        onProgress(stats, context, data, details);
+      },
+    }),
+    onSuccess(response, ...rest) {
+      const data = chunks[0] ? joinBytes(...chunks) : (response.data as string | ArrayBuffer);
+      listener({ url: response.url, data });
+      callbacks.onSuccess(response, ...rest);
+    },
+    onError(...parameters) {
+      listener();
+      callbacks.onError(...parameters);
+    },
+    onTimeout(...parameters) {
+      listener();
+      callbacks.onTimeout(...parameters);
+    },
+  };
 }
 
 function decodeBody(bytes: Bytes, responseType: string): string | ArrayBuffer | object {

@@ -5,7 +5,7 @@ import type { ShakaEngine, ShakaLibrary, ShakaPlayer, ShakaRequest } from "./sha
 import type { Viewer } from "./viewer.js";
 
 interface Operation {
-  promise: Promise<unknown>;
+  promise: Promise<{ uri: string; data: ArrayBuffer }>;
   abort(): Promise<unknown>;
 }
 
@@ -152,11 +152,15 @@ function createPlugin(shaka: ShakaLibrary): SchemePlugin {
               ? createError(Severity.CRITICAL, ErrorCode.BAD_HTTP_STATUS, url, status, message)
               : createError(Severity.RECOVERABLE, ErrorCode.HTTP_ERROR, url, message);
         });
-      if (!file) {
+      if (typeof file === "function") {
         fallback = (shaka.net.HttpFetchPlugin as { parse: SchemePlugin }).parse(
           removePrefix(prefixedUri),
           request,
           ...rest,
+        );
+        fallback.promise.then(
+          ({ uri, data }) => file({ url: uri, data }),
+          () => file(),
         );
         return fallback.promise;
       }

@@ -29,8 +29,10 @@ export class TitleUrls {
     return listOrigins(this.title?.grant).some((origin) => hasEqualPath(origin, this.entry));
   }
 
+  /** Every session has the same content, and the player's playlists depend on the first entry. */
   async setTitle(manifest: Manifest, grant: Grant, signal: AbortSignal): Promise<void> {
-    const files = listEntryFiles(manifest, grant, this.entry);
+    const known = this.title?.entryFile && manifest.findFile(this.title.entryFile.path);
+    const files = known ? [known] : listEntryFiles(manifest, grant, this.entry);
     // In /1/index.m3u8, the 1 may be a rendition's directory or the title's own.
     const bytes = files[1] && (await fetchBytes(this.entryUrl, {}, signal).catch(() => undefined));
     const entryFile = files.find(({ head }) => bytes && areEqual(head, bytes)) ?? files[0];

@@ -1,6 +1,6 @@
 import { AccountClient, type Descriptor, type WebSettings } from "./account.js";
 import type { Bytes } from "./bytes.js";
-import { EncodeCheck } from "./encode-check.js";
+import { EncodeCheck, type BypassListener } from "./encode-check.js";
 import { convertError, SowatchError } from "./errors.js";
 import { Recorder, type Diagnostics, type State } from "./events.js";
 import { Grant, MAX_CATALOGUE_LAG_MS } from "./grant.js";
@@ -99,8 +99,8 @@ export class Viewer {
     }
   }
 
-  /** Resolves to undefined if the player is to load the URL `text` by itself. */
-  async loadFile(text: string, request: ReadRequest): Promise<LoadedFile | undefined> {
+  /** Resolves to a listener for the outcome if the player is to load the URL `text` by itself. */
+  async loadFile(text: string, request: ReadRequest): Promise<LoadedFile | BypassListener> {
     const url = new URL(text, document.baseURI);
     for (;;) {
       await this.pageShown;
@@ -123,9 +123,8 @@ export class Viewer {
         this.bypassEndMs = performance.now() + BYPASS_MS;
         this.setState("bypassed", error);
       }
-      this.encodeCheck.recordBypass(url, request);
       this.recorder.statistics.bypassedRequestCount++;
-      return undefined;
+      return this.encodeCheck.recordBypass(url, request);
     }
   }
 
@@ -263,8 +262,10 @@ export class Viewer {
     // A server's or an origin's refusal leaves the session open, and must outlast it.
     refusal.error ??= opened?.session.refusal;
     if (error.code === "interrupted") {
-      // A paused player makes no request, but its cache is still of use to peers.
-      setTimeout(() => opened && this.startSession(), RETRY_DELAY_MS);
+      // A paused player makes no request, but its cache is still of use to peers. A page may also
+      // wait for the start, which a long wait for the first token interrupts.
+      const isRestarted = opened !== undefined || this.state === "starting";
+      setTimeout(() => isRestarted && this.startSession(), RETRY_DELAY_MS);
       return;
     }
     const isRefused = error.code === "refused";
