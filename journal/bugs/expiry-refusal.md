@@ -8,4 +8,4 @@ Found by a model testing the browser package. One page of four got a fatal 403 i
 
 **Fix.** The page stops using a pass 3 s early, which also covers a request's transit.
 
-**Test.** `browser/expired_pass_disables_fallback`. A test in CI would depend on the start taking under 3 s.
+**Tests.** `web/test/takeover.test.js`, "is given up for url", and `browser/expired_pass_disables_fallback`.

@@ -190,3 +190,38 @@ describe("a later session", () => {
     await tab.waitForState("active");
   });
 });
+
+describe("a pass of one hour", () => {
+  it("is given up for url before a server can refuse it", async (test) => {
+    const account = new AccountProxy(testbed);
+    const tab = await openTab(test);
+    await startSowatch(tab, { title: "film" });
+    const options = { title: "film", url: formatOriginUrl("absent"), accountUrl: account.url };
+    await tab.page.evaluate((each) => {
+      window.sowatch.close();
+      const getToken = () => {
+        window.requestMs ??= performance.now();
+        return "token";
+      };
+      window.createSowatch({ ...each, getToken });
+    }, options);
+    await tab.waitForState("active");
+
+    // No renewal can end during this one task.
+    const states = await tab.page.evaluate(() => {
+      let nowMs = performance.now();
+      const dateOffsetMs = Date.now() - nowMs;
+      performance.now = () => nowMs;
+      Date.now = () => nowMs + dateOffsetMs;
+      return [3_590_000, 3_598_000].map((ageMs) => {
+        while (nowMs < window.requestMs + ageMs) {
+          nowMs = Math.min(nowMs + 10_000, window.requestMs + ageMs);
+          window.sowatch.getDiagnostics();
+        }
+        return window.sowatch.state;
+      });
+    });
+
+    assert.deepEqual(states, ["active", "bypassed"]);
+  });
+});
