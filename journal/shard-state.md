@@ -83,6 +83,6 @@ A leader counts 1,150 bytes for a member, 240 for a lease, 160 for a range, 512 
 | 55% | Dormant peers are [evicted](bugs/dormant-blocks-joins.md) |
 | 66.5%; 70%, not counting up to 20% of dormant peers | New viewers get `OVERLOADED`; further ranges stay unacknowledged, and only servers are leased |
 
-A peer with an unacknowledged range is not listed. Servers are always admitted.
+A peer with an unacknowledged range is not listed. Servers are refused only [for the size of their titles](bugs/server-titles-heap.md).
 
 A shard remembers a peer's last 64 viewers, and 8,192 more within 1/32 of its heap.

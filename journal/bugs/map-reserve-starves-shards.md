@@ -10,6 +10,6 @@ Found by a model [comparing the speed](../speed-comparison.md) with 92c502a9, be
 
 **Cost.** If seven versions exceed a quarter of the heap, readers may hold two earlier versions beside the active one, in place of four in all. A slower ALTO client is disconnected.
 
-The lab's larger heap for `homes` is taken back. The lab registers no titles, so its shards have a computed 94% of 92c502a9's share, or 86% after [the servers' titles](server-titles-heap.md). `homes` was not run again at that size.
+The lab's larger heap for `homes` is taken back. The lab registers no titles, so its shards have a computed 85% of 92c502a9's share, since [the responses count too](readers-exhaust-heap.md), less [the servers' titles](server-titles-heap.md). `homes` was not run again at that size.
 
-**Tests.** `HeapBudgetTest.shardsGetWhatThePlannedMapAndCatalogueDoNotUse`, `MapMemoryTest`, `PinnedVersionsTest` and `maps/cost_patches_beside_full_shards`. `HeapBudgetTest.partsAtTheirLimitsAddUpToLessThanTheHeap` replaces a test that added the shards' whole share to the maps' limit.
+**Tests.** `HeapBudgetTest.shardsGetWhatThePlannedMapAndCatalogueDoNotUse`, `MapMemoryTest`, `PinnedVersionsTest` and `maps/cost_patches_beside_full_shards`.

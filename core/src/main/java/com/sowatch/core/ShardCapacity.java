@@ -7,8 +7,12 @@ package com.sowatch.core;
  *
  * @param hasMovedRecords whether the shard may still hold records of titles that have moved to
  *     added shards
+ * @param nominalHeapBytes the share if all trackers had equally many replicas, and those had equal
+ *     shares. Neither a tracker's loss nor the migration to added shards lowers it.
+ * @param relativeWeight the share over the mean share of the tracker's replicas
  */
-public record ShardCapacity(long heapBytes, boolean hasMovedRecords) {
+public record ShardCapacity(
+    long heapBytes, boolean hasMovedRecords, long nominalHeapBytes, double relativeWeight) {
   /** For a shard that shares no tracker's heap, as in a simulation. */
   public static final ShardCapacity UNLIMITED = new ShardCapacity(Long.MAX_VALUE);
 
@@ -22,20 +26,30 @@ public record ShardCapacity(long heapBytes, boolean hasMovedRecords) {
   /** A leader has each server's titles twice: in its table, and decoded. */
   public static final int TITLE_SET_COPY_COUNT = 2;
 
+  /** The part of a share that state takes at most: 70%, and the 20% that viewers may borrow. */
+  public static final int MAX_USED_PERCENT = 90;
+
   public ShardCapacity(long heapBytes) {
-    this(heapBytes, false);
+    this(heapBytes, false, heapBytes, 1);
   }
 
   /** Returns the encoded length of all servers' titles from which new servers are refused. */
   public long getMaxTitleSetBytes() {
-    return heapBytes / 4 * 3 / TITLE_SET_COPY_COUNT;
+    return nominalHeapBytes / 4 * 3 / TITLE_SET_COPY_COUNT;
   }
 
-  /** Returns what the servers' titles leave for the other state, which is at least a quarter. */
+  /**
+   * Returns what the servers' titles leave for the other state, which is at least a sixth. All of a
+   * tracker's replicas have the same titles, and divide their bytes as they do the heap.
+   */
   public ShardCapacity deductTitleSets(long encodedBytes) {
+    long titleSetBytes =
+        (long) (relativeWeight * TITLE_SET_COPY_COUNT * encodedBytes * 100 / MAX_USED_PERCENT);
     return new ShardCapacity(
-        heapBytes - TITLE_SET_COPY_COUNT * Math.min(encodedBytes, getMaxTitleSetBytes()),
-        hasMovedRecords);
+        Math.max(heapBytes / 6, heapBytes - titleSetBytes),
+        hasMovedRecords,
+        nominalHeapBytes,
+        relativeWeight);
   }
 
   /**

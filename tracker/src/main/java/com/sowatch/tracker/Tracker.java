@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.core.admission.SendThrottle;
+import com.sowatch.core.runtime.HeapDivider;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
@@ -12,6 +13,7 @@ import com.sowatch.replication.AddressResolver;
 import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.replication.ReplicationHost;
+import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.admin.AdminAuthenticator;
 import com.sowatch.tracker.admin.BackupRoutes;
 import com.sowatch.tracker.admin.CatalogueRoutes;
@@ -309,10 +311,14 @@ public final class Tracker implements AutoCloseable {
 
   private void startHeapDivision(ControlPlane plane, DataPlane dataPlane, MapService maps) {
     Runnable divideHeap =
-        () ->
-            dataPlane.setShardHeap(
-                HeapBudget.PROCESS.computeShardBytes(
-                    maps.estimateHeapBytes(), plane.getStore().estimateHeapBytes()));
+        () -> {
+          HeapBudget.MapBytes map = maps.estimateHeapBytes();
+          long tableBytes = plane.getStore().estimateHeapBytes();
+          HeapDivider shards = dataPlane.getShardHeap();
+          shards.setHeapBytes(HeapBudget.PROCESS.computeShardBytes(map, tableBytes));
+          long usedBytes = shards.estimateUsedBytes(MonotonicClock.readMs());
+          maps.setReaderBytes(HeapBudget.PROCESS.computeReaderBytes(map, tableBytes, usedBytes));
+        };
     divideHeap.run(); // Before any shard starts.
     addPart(new RepeatingTask("heap-division", Duration.ofSeconds(1), divideHeap::run)).start();
   }

@@ -4,7 +4,9 @@ import com.sowatch.core.ShardCapacity;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Timing;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -21,9 +23,43 @@ public final class HeapDivider {
   /** By the number of shards before an addition, when their moved records have expired. */
   private final NavigableMap<Integer, Long> endMsByShardCount = new TreeMap<>();
 
+  private final Map<Integer, Long> leaderBytesByShardId = new HashMap<>();
+
   private long heapBytes = ShardCapacity.UNLIMITED.heapBytes();
   private List<Integer> localShardIds = List.of();
   private int shardCount = 1;
+  private int nominalReplicaCount = 1;
+
+  public synchronized long getHeapBytes() {
+    return heapBytes;
+  }
+
+  /** Sets the mean number of replicas of a tracker, counting lost trackers too. */
+  public synchronized void setNominalReplicaCount(int replicaCount) {
+    nominalReplicaCount = replicaCount;
+  }
+
+  public synchronized void recordLeaderBytes(int shardId, long usedBytes) {
+    leaderBytesByShardId.put(shardId, usedBytes);
+  }
+
+  public synchronized void removeLeader(int shardId) {
+    leaderBytesByShardId.remove(shardId);
+  }
+
+  /**
+   * Returns what the local replicas take. One that does not lead has only the table, which is at
+   * most half of a leader's bytes, and counts as full.
+   */
+  public synchronized long estimateUsedBytes(long nowMs) {
+    long usedBytes = 0;
+    for (int shardId : localShardIds) {
+      long maxBytes =
+          computeCapacity(shardId, nowMs).heapBytes() / 100 * ShardCapacity.MAX_USED_PERCENT;
+      usedBytes += leaderBytesByShardId.getOrDefault(shardId, maxBytes / 2);
+    }
+    return usedBytes;
+  }
 
   public synchronized void setHeapBytes(long newHeapBytes) {
     heapBytes = newHeapBytes;
@@ -52,7 +88,10 @@ public final class HeapDivider {
       totalWeight += computeWeight(localId);
     }
     return new ShardCapacity(
-        (long) (heapBytes * weight / Math.max(weight, totalWeight)), weight > 1);
+        (long) (heapBytes * weight / Math.max(weight, totalWeight)),
+        weight > 1,
+        heapBytes / nominalReplicaCount,
+        weight * localShardIds.size() / Math.max(weight, totalWeight));
   }
 
   private double computeWeight(int shardId) {

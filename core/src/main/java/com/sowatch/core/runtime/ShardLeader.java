@@ -247,6 +247,7 @@ public final class ShardLeader {
     }
     try {
       applyNodeContext(nowMs);
+      node.heap.recordLeaderBytes(shardId, shard.estimateUsedBytes());
       shard.setQueueMs(admission.queueMs());
       if (drainListener == null && log.isStarted() && !isBacklogged(nowMs)) {
         for (WakeRequest wake; (wake = node.pollDeliveredWake(shardId)) != null; ) {
@@ -282,6 +283,7 @@ public final class ShardLeader {
   /** Discards the replies that have not committed. Their clients retransmit. */
   void endTerm() {
     isEnded = true;
+    node.heap.removeLeader(shardId);
     for (PendingBatch pending : pendingBatches) {
       runtime.observer.onRepliesDiscarded(pending.replyCount());
     }

@@ -371,6 +371,12 @@ public final class Shard {
     capacity = limiter.divideShare(newCapacity);
   }
 
+  /** Returns the counted state, with the servers' titles. */
+  public long estimateUsedBytes() {
+    return limiter.estimateStateBytes()
+        + ShardCapacity.TITLE_SET_COPY_COUNT * tables.holdings.getTotalTitleSetBytes();
+  }
+
   /** See {@link HeartbeatScheduler#setQueueMs}. */
   public void setQueueMs(int queueMs) {
     services.scheduler.setQueueMs(queueMs);

@@ -42,20 +42,23 @@ final class StateLimiter {
     return tables.holdings.projectTitleSetBytes() <= maxTitleSetBytes;
   }
 
+  long estimateStateBytes() {
+    return (long) tables.members.getCount() * ShardCapacity.MEMBER_BYTES
+        + tables.holdings.getTotalRangeCount() * ShardCapacity.RANGE_BYTES
+        + tables.rows.getFreeListBytes()
+        + (long) ledger.getLeaseCount() * ShardCapacity.LEASE_BYTES
+        + (long) swarms.getSwarmCount() * ShardCapacity.INDEXED_TITLE_BYTES
+        + tables.histories.getArchivedCount() * ShardCapacity.HISTORY_ENTRY_BYTES
+        + caches.estimateBytes();
+  }
+
   /**
    * Lets each kind of state grow into the bytes that are free, and returns those in use. For an
    * exchange with a demand, those omit what it may borrow.
    */
   long updateLimits(ShardCapacity capacity, boolean hasDemand) {
     long rangeCount = tables.holdings.getTotalRangeCount();
-    long stateBytes =
-        (long) tables.members.getCount() * ShardCapacity.MEMBER_BYTES
-            + rangeCount * ShardCapacity.RANGE_BYTES
-            + tables.rows.getFreeListBytes()
-            + (long) ledger.getLeaseCount() * ShardCapacity.LEASE_BYTES
-            + (long) swarms.getSwarmCount() * ShardCapacity.INDEXED_TITLE_BYTES
-            + tables.histories.getArchivedCount() * ShardCapacity.HISTORY_ENTRY_BYTES
-            + caches.estimateBytes();
+    long stateBytes = estimateStateBytes();
     formerHeapBytes = capacity.computeFormerHeapBytes(formerHeapBytes, stateBytes);
     long maxRangeCount = capacity.getMaxRangeCount();
     if (hasDemand) {

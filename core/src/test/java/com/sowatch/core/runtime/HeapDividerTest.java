@@ -2,6 +2,7 @@ package com.sowatch.core.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.core.ShardCapacity;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Timing;
@@ -54,6 +55,42 @@ class HeapDividerTest {
     divider.recordRouting(new RoutingTable(createDirectory(3), Map.of(), null, 6), 0);
 
     assertThat(divider.computeCapacity(2, 0).heapBytes()).isEqualTo(200);
+  }
+
+  @Test
+  void neitherGrowthNorALostTrackerLowersTheLimitOfServers() {
+    divider.setHeapBytes(48_000);
+    divider.setNominalReplicaCount(24);
+    long expectedBytes = new ShardCapacity(2_000).getMaxTitleSetBytes();
+
+    divider.setLocalShards(IntStream.range(0, 36).boxed().toList());
+    assertThat(divider.computeCapacity(23, 0).getMaxTitleSetBytes()).isEqualTo(expectedBytes);
+
+    divider.recordRouting(new RoutingTable(createDirectory(3), Map.of(), null, 48), 0);
+    assertThat(divider.computeCapacity(23, 0).getMaxTitleSetBytes()).isEqualTo(expectedBytes);
+  }
+
+  @Test
+  void addedShardsKeepTheirPartOfWhatTheServersTitlesLeave() {
+    divider.recordRouting(new RoutingTable(createDirectory(3), Map.of(), null, 6), 0);
+    divider.setHeapBytes(900);
+    divider.setLocalShards(IntStream.range(0, 6).boxed().toList());
+
+    // Each of the six replicas needs a share of 75 for them, which leaves half of the heap.
+    assertThat(divider.computeCapacity(2, 0).deductTitleSets(34).heapBytes()).isEqualTo(100);
+    assertThat(divider.computeCapacity(3, 0).deductTitleSets(34).heapBytes()).isEqualTo(50);
+  }
+
+  @Test
+  void leadersCountWhatTheyUseAndOtherReplicasAFullTable() {
+    divider.setHeapBytes(2_000);
+    divider.setLocalShards(List.of(0, 1));
+
+    divider.recordLeaderBytes(0, 900);
+    assertThat(divider.estimateUsedBytes(0)).isEqualTo(900 + 450);
+
+    divider.removeLeader(0);
+    assertThat(divider.estimateUsedBytes(0)).isEqualTo(2 * 450);
   }
 
   private void assertShares(long earlierBytes, long addedBytes, long nowMs) {

@@ -1,5 +1,7 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.core.ShardCapacity;
+import com.sowatch.core.member.TitleSet;
 import com.sowatch.http.HttpError;
 import com.sowatch.tracker.heap.HeapBudget;
 import java.io.UncheckedIOException;
@@ -19,12 +21,19 @@ record CatalogueLimit(ControlStore store, HeapBudget budget) {
   }
 
   /**
-   * Throws an {@link IllegalArgumentException} if the servers' titles do not fit {@code layout}.
+   * Throws an {@link IllegalArgumentException} if the servers' titles do not fit {@code layout}
+   * with the shards' share of {@code shardHeapBytes}, so that a shard would refuse servers.
    */
-  void checkShards(Layout layout) {
+  void checkShards(Layout layout, long shardHeapBytes) {
     int serverCount = store.getValues(ControlPlane.SERVER_KEY_PREFIX).size();
     int titleCount = store.getCatalogueIndex().listRecords().size();
-    long maxCount = budget.computeMaxReplicaCount(serverCount, titleCount);
+    long replicaBytes = TitleSet.computeEncodedLength(titleCount) * serverCount;
+    // Half of the heap leaves room for the replicas of a lost zone.
+    long maxBytes =
+        Math.min(
+            budget.heapBytes() / 2 / ShardCapacity.TITLE_SET_COPY_COUNT,
+            new ShardCapacity(shardHeapBytes).getMaxTitleSetBytes());
+    long maxCount = maxBytes / Math.max(1, replicaBytes);
     long replicaCount =
         layout.getMemberIds().stream().mapToLong(layout::countShards).max().orElse(0);
     if (replicaCount > maxCount) {

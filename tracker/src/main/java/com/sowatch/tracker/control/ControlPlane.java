@@ -166,6 +166,11 @@ public final class ControlPlane implements AutoCloseable {
     return rpc;
   }
 
+  /** Returns the part of the heap that this tracker's replicas share. */
+  long getShardHeapBytes() {
+    return dataPlane.getShardHeap().getHeapBytes();
+  }
+
   public Setting<Layout> getLayout() {
     return layout;
   }
@@ -406,6 +411,7 @@ public final class ControlPlane implements AutoCloseable {
       dataPlane.setNodeEndpoints(
           current.value().getMembers().stream()
               .collect(Collectors.toMap(TrackerNode::id, TrackerNode::datagramAddresses)));
+      dataPlane.getShardHeap().setNominalReplicaCount(current.value().computeMeanShardCount());
       // A restart must start every replica that has data, even while no other node answers.
       store.saveCopy();
       replicas.applyLayout(current.value());

@@ -80,6 +80,12 @@ public record Layout(
     return countShardsOn(List.of(nodeId));
   }
 
+  /** Returns a member's mean number of shards, rounded up. A member's failure does not raise it. */
+  int computeMeanShardCount() {
+    int replicaCount = getShards().stream().mapToInt(shard -> shard.replicaIds().size()).sum();
+    return Math.ceilDiv(replicaCount, getMembers().size());
+  }
+
   /** {@code shardId} is -1 for the control group, which has no serving thread. */
   private long countShardsOnThread(TrackerNode node, int shardId) {
     return IntStream.range(0, getShards().size())

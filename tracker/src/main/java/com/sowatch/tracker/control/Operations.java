@@ -62,7 +62,8 @@ public final class Operations {
             layout -> {
               Layout grown = addShards(layout, shardCount, view);
               if (shardCount > layout.getShards().size()) {
-                new CatalogueLimit(control.getStore(), HeapBudget.PROCESS).checkShards(grown);
+                new CatalogueLimit(control.getStore(), HeapBudget.PROCESS)
+                    .checkShards(grown, control.getShardHeapBytes());
               }
               return grown;
             })

@@ -133,7 +133,12 @@ record AdminRoutes(
       pins.reserveMatrices(2);
     }
     try {
-      replica.useVersion(version, (_, content) -> writeExport(call, version, content.sources()));
+      replica.useVersion(
+          version,
+          (_, content) -> {
+            pins.finishDecoding();
+            writeExport(call, version, content.sources());
+          });
     } finally {
       pins.unpinVersions();
     }

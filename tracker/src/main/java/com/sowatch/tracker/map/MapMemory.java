@@ -11,7 +11,10 @@ final class MapMemory {
   /** The active version, a change's result, and the candidate that is decoded from it. */
   static final int RESIDENT_VERSION_COUNT = 3;
 
-  /** The earlier versions that readers may always hold. An update stream compares two. */
+  /**
+   * The earlier versions that readers may hold if the shards leave room. An update stream compares
+   * two.
+   */
   static final int MIN_PINNED_VERSION_COUNT = 2;
 
   /** Those that responses have pinned, and those that requests decode from the history. */
@@ -34,7 +37,7 @@ final class MapMemory {
 
   /**
    * Returns the heap that all versions may take while {@code sources} are active. Above a quarter
-   * of the heap, more versions for readers would cost the shards dormant peers.
+   * of the heap, more versions for readers would leave too little room for garbage.
    */
   static long computeShareBytes(MapSources sources, HeapBudget budget) {
     long versionBytes = estimateVersionBytes(sources);
@@ -46,10 +49,9 @@ final class MapMemory {
     return Math.clamp(shareBytes, budget.getMaxMapBytes() / 16, budget.getMaxMapBytes());
   }
 
-  static HeapBudget.MapBytes estimateMapBytes(MapSources sources, HeapBudget budget) {
+  static HeapBudget.MapBytes estimateMapBytes(MapSources sources) {
     long versionBytes = estimateVersionBytes(sources);
-    return new HeapBudget.MapBytes(
-        versionBytes, RESIDENT_VERSION_COUNT * versionBytes, computeShareBytes(sources, budget));
+    return new HeapBudget.MapBytes(versionBytes, RESIDENT_VERSION_COUNT * versionBytes);
   }
 
   /** Throws 413 if {@code next} does not fit. A map that is already too large may still change. */

@@ -99,7 +99,12 @@ public final class MapService implements AutoCloseable {
   }
 
   public HeapBudget.MapBytes estimateHeapBytes() {
-    return MapMemory.estimateMapBytes(getActiveSources(), HeapBudget.PROCESS);
+    return MapMemory.estimateMapBytes(getActiveSources());
+  }
+
+  /** Sets the heap for readers of earlier versions, and disconnects those beyond it. */
+  public void setReaderBytes(long readerBytes) {
+    pins.setReaderBytes(readerBytes);
   }
 
   private MapSources getActiveSources() {

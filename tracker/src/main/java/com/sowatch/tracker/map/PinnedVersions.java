@@ -7,6 +7,7 @@ import com.sowatch.alto.MapSources;
 import com.sowatch.http.HttpError;
 import com.sowatch.tracker.heap.HeapBudget;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,9 +17,14 @@ import java.util.function.Supplier;
 final class PinnedVersions {
   private final Map<Thread, List<Long>> versionsByThread = new HashMap<>();
   private final Map<Thread, Integer> matrixCountsByThread = new HashMap<>();
+
+  /** Those that have decoded their matrices, and now only wait for their clients. */
+  private final Set<Thread> sendingThreads = new HashSet<>();
+
   private final Supplier<MapSources> activeSources;
   private final HeapBudget budget;
   private long activeVersion = -1;
+  private long readerBytes = Long.MAX_VALUE;
 
   PinnedVersions(Supplier<MapSources> activeSources, long heapBytes) {
     this.activeSources = activeSources;
@@ -31,8 +37,27 @@ final class PinnedVersions {
         && countSpareMatrices() - matrixCount < MIN_PINNED_VERSION_COUNT) {
       throw new HttpError(503, "earlier map versions that are being read fill this tracker's heap");
     }
+    if (countFreeMatrices() < matrixCount) {
+      throw new HttpError(
+          503,
+          "this tracker's heap has no room for earlier map versions; ask another, or raise -Xmx");
+    }
     matrixCountsByThread.put(Thread.currentThread(), matrixCount);
     pinVersions(List.of());
+  }
+
+  /** Lets this thread be interrupted for its matrices. That would fail a read of the store. */
+  synchronized void finishDecoding() {
+    sendingThreads.add(Thread.currentThread());
+  }
+
+  /** Sets the heap that the shards and a change of the map leave for earlier versions. */
+  synchronized void setReaderBytes(long newReaderBytes) {
+    readerBytes = newReaderBytes;
+    if (countFreeMatrices() < 0) {
+      sendingThreads.stream().filter(matrixCountsByThread::containsKey).forEach(Thread::interrupt);
+    }
+    enforceLimit();
   }
 
   /** With feeds, a version has the operator's costs and the combined ones. */
@@ -41,12 +66,22 @@ final class PinnedVersions {
   }
 
   private long countSpareMatrices() {
-    MapSources sources = activeSources.get();
-    long matrixBytes =
-        Math.max(1, MapMemory.estimateVersionBytes(sources) / countMatricesPerVersion());
-    return MapMemory.computeShareBytes(sources, budget) / matrixBytes
+    return MapMemory.computeShareBytes(activeSources.get(), budget) / estimateMatrixBytes()
         - (long) MapMemory.RESIDENT_VERSION_COUNT * countMatricesPerVersion()
-        - matrixCountsByThread.values().stream().mapToInt(Integer::intValue).sum();
+        - countReservedMatrices();
+  }
+
+  private long countFreeMatrices() {
+    return readerBytes / estimateMatrixBytes() - countReservedMatrices();
+  }
+
+  private int countReservedMatrices() {
+    return matrixCountsByThread.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  private long estimateMatrixBytes() {
+    return Math.max(
+        1, MapMemory.estimateVersionBytes(activeSources.get()) / countMatricesPerVersion());
   }
 
   /** Replaces this thread's versions. */
@@ -70,6 +105,7 @@ final class PinnedVersions {
             countSpareMatrices() / countMatricesPerVersion(),
             MIN_PINNED_VERSION_COUNT,
             MapMemory.MAX_PINNED_VERSION_COUNT);
+    maxCount = Math.clamp(countFreeMatrices() / countMatricesPerVersion(), 0, maxCount);
     while (true) {
       List<Long> pinned =
           versionsByThread.values().stream()
@@ -91,5 +127,6 @@ final class PinnedVersions {
   synchronized void unpinVersions() {
     versionsByThread.remove(Thread.currentThread());
     matrixCountsByThread.remove(Thread.currentThread());
+    sendingThreads.remove(Thread.currentThread());
   }
 }

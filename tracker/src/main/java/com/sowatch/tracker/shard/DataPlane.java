@@ -6,6 +6,7 @@ import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.admission.SendThrottle;
 import com.sowatch.core.member.ClockReadings;
 import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.runtime.HeapDivider;
 import com.sowatch.core.runtime.NodeContext;
 import com.sowatch.core.runtime.ShardFunction;
 import com.sowatch.core.runtime.ThreadLoad;
@@ -162,9 +163,9 @@ public final class DataPlane implements AutoCloseable {
     node.endpointsByNodeId = Map.copyOf(endpointsByNodeId);
   }
 
-  /** Sets the part of the heap that this node's replicas share. */
-  public void setShardHeap(long heapBytes) {
-    node.context.heap.setHeapBytes(heapBytes);
+  /** Returns the part of the heap that this node's replicas share. */
+  public HeapDivider getShardHeap() {
+    return node.context.heap;
   }
 
   /** Shards switch within 100 ms, and only to a higher version. */

@@ -62,9 +62,12 @@ class CatalogueLimitTest {
       // A replica takes 100 times 144 bytes.
       var limit = new CatalogueLimit(node.store, new HeapBudget(2 * 8 * 14_400));
 
-      limit.checkShards(Layout.foundCluster(members, 8));
-      assertThatThrownBy(() -> limit.checkShards(Layout.foundCluster(members, 9)))
+      limit.checkShards(Layout.foundCluster(members, 8), 2 * 8 * 14_400);
+      assertThatThrownBy(() -> limit.checkShards(Layout.foundCluster(members, 9), 2 * 8 * 14_400))
           .hasMessageContaining("-Xmx");
+      // Beside a large map, the shards would refuse servers sooner.
+      assertThatThrownBy(() -> limit.checkShards(Layout.foundCluster(members, 8), 10 * 14_400))
+          .hasMessageContaining("holds 7");
     }
   }
 }

@@ -7,6 +7,7 @@ import com.sowatch.http.HttpCall;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapBudgetTest {
@@ -18,13 +19,6 @@ class HeapBudgetTest {
     assertThat(new HeapBudget(512 << 20).getMaxTableBytes()).isGreaterThan(40_000 * 5_000L);
   }
 
-  @Test
-  void plannedFleetLimitsTheReplicasOnlyOfASmallHeap() {
-    assertThat(new HeapBudget(2L << 30).computeMaxReplicaCount(3_000, 40_000)).isEqualTo(31);
-    assertThat(new HeapBudget(6L << 30).computeMaxReplicaCount(3_000, 40_000)).isGreaterThan(64);
-    assertThat(new HeapBudget(256 << 20).computeMaxReplicaCount(0, 0)).isGreaterThan(64);
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {2L << 30, 2_765L << 20, 6L << 30, 64L << 30})
   void partsAtTheirLimitsAddUpToLessThanTheHeap(long heapBytes) {
@@ -32,35 +26,54 @@ class HeapBudgetTest {
     long responseBytes = HttpCall.computeMaxResponseBytes(heapBytes);
     for (long tableBytes : List.of(0L, PLANNED_TABLE_BYTES, budget.getMaxTableBytes())) {
       for (long versionBytes : List.of(0L, PLANNED_VERSION_BYTES, budget.getMaxMapBytes() / 3)) {
-        var map = createMapBytes(versionBytes, budget);
-        long shareBytes = budget.computeShardBytes(map, tableBytes);
-        var shards = new ShardCapacity(shareBytes);
-        long stateBytes = shards.getMaxStateBytes(true);
-        long borrowedBytes = shards.computeBorrowedBytes(shareBytes, shareBytes);
+        var map = createMapBytes(versionBytes);
+        var share = new ShardCapacity(budget.computeShardBytes(map, tableBytes));
+        assertThat(share.heapBytes()).isPositive();
+        assertThat(tableBytes + map.activeBytes() + share.heapBytes()).isLessThan(heapBytes);
 
-        assertThat(shareBytes).isPositive();
-        assertThat(tableBytes + map.activeBytes() + shareBytes).isLessThan(heapBytes);
-        assertThat(tableBytes + map.peakBytes() + responseBytes + stateBytes).isLessThan(heapBytes);
-        assertThat(tableBytes + map.changeBytes() + stateBytes + borrowedBytes)
-            .isLessThan(heapBytes);
+        long maxTitleSetBytes = share.getMaxTitleSetBytes();
+        for (long usedBytes :
+            List.of(
+                0L, computeMaxUsedBytes(share, 0), computeMaxUsedBytes(share, maxTitleSetBytes))) {
+          long readerBytes = budget.computeReaderBytes(map, tableBytes, usedBytes);
+          assertThat(tableBytes + map.changeBytes() + readerBytes + responseBytes + usedBytes)
+              .isLessThan(heapBytes);
+          assertThat(usedBytes)
+              .isLessThanOrEqualTo(share.heapBytes() * ShardCapacity.MAX_USED_PERCENT / 100 + 1);
+        }
       }
     }
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2_765L << 20, 6L << 30, 12L << 30})
-  void shardsGetWhatThePlannedMapAndCatalogueDoNotUse(long heapBytes) {
-    var budget = new HeapBudget(heapBytes);
-    long unusedBytes = heapBytes - PLANNED_VERSION_BYTES - PLANNED_TABLE_BYTES;
+  @CsvSource({"2765, 86", "6144, 94", "12288, 94"})
+  void shardsGetWhatThePlannedMapAndCatalogueDoNotUse(long heapMib, int minPercent) {
+    var budget = new HeapBudget(heapMib << 20);
+    long unusedBytes = budget.heapBytes() - PLANNED_VERSION_BYTES - PLANNED_TABLE_BYTES;
 
-    assertThat(
-            budget.computeShardBytes(
-                createMapBytes(PLANNED_VERSION_BYTES, budget), PLANNED_TABLE_BYTES))
-        .isGreaterThan(unusedBytes / 100 * 94);
+    assertThat(budget.computeShardBytes(createMapBytes(PLANNED_VERSION_BYTES), PLANNED_TABLE_BYTES))
+        .isGreaterThan(unusedBytes / 100 * minPercent);
   }
 
-  private static HeapBudget.MapBytes createMapBytes(long versionBytes, HeapBudget budget) {
-    return new HeapBudget.MapBytes(
-        versionBytes, 3 * versionBytes, Math.min(5 * versionBytes, budget.getMaxMapBytes()));
+  @ParameterizedTest
+  @ValueSource(longs = {2L << 30, 2_765L << 20, 6L << 30})
+  void readersKeepTwoPlannedVersionsBesideShardsAtTheirUsualLimit(long heapBytes) {
+    var budget = new HeapBudget(heapBytes);
+    var map = createMapBytes(PLANNED_VERSION_BYTES);
+    var share = new ShardCapacity(budget.computeShardBytes(map, PLANNED_TABLE_BYTES));
+
+    assertThat(budget.computeReaderBytes(map, PLANNED_TABLE_BYTES, share.getMaxStateBytes(true)))
+        .isGreaterThan(2 * PLANNED_VERSION_BYTES);
+  }
+
+  private static long computeMaxUsedBytes(ShardCapacity share, long titleSetBytes) {
+    ShardCapacity rest = share.deductTitleSets(titleSetBytes);
+    return ShardCapacity.TITLE_SET_COPY_COUNT * titleSetBytes
+        + rest.getMaxStateBytes(true)
+        + rest.computeBorrowedBytes(rest.heapBytes(), rest.heapBytes());
+  }
+
+  private static HeapBudget.MapBytes createMapBytes(long versionBytes) {
+    return new HeapBudget.MapBytes(versionBytes, 3 * versionBytes);
   }
 }

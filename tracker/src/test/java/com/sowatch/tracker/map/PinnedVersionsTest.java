@@ -23,6 +23,39 @@ class PinnedVersionsTest {
   }
 
   @Test
+  void readersLoseEarlierVersionsAsTheShardsGrow() {
+    var pins = new PinnedVersions(() -> MapSources.EMPTY, 5 * 32);
+    pins.setActiveVersion(3);
+    pins.setReaderBytes(1);
+    pins.pinVersions(List.of(2L, 3L));
+    assertThat(Thread.interrupted()).isFalse();
+
+    pins.setReaderBytes(0);
+    assertThat(Thread.interrupted()).isTrue();
+
+    pins.pinVersions(List.of(3L));
+    assertThat(Thread.interrupted()).isFalse();
+  }
+
+  @Test
+  void decodedAndPinnedVersionsShareWhatTheShardsLeave() throws Exception {
+    var pins = new PinnedVersions(() -> MapSources.EMPTY, 5 * 32);
+    pins.setReaderBytes(1);
+    assertThatThrownBy(() -> pins.reserveMatrices(2)).hasMessageContaining("-Xmx");
+
+    pins.setReaderBytes(2);
+    pins.reserveMatrices(2);
+    pins.pinVersions(List.of(1L));
+    assertThat(Thread.interrupted()).isTrue();
+
+    pins.setReaderBytes(1);
+    assertThat(Thread.interrupted()).as("while it reads the store").isFalse();
+    pins.finishDecoding();
+    pins.setReaderBytes(1);
+    assertThat(Thread.interrupted()).isTrue();
+  }
+
+  @Test
   void readersOfEarlierVersionsShareTheHeap() throws Exception {
     // The empty map counts as one byte, and gets 1/32 of the heap, so four matrices fit beside the
     // resident ones.
