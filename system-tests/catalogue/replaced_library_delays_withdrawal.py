@@ -3,14 +3,16 @@
 A server loses its path to the admin API, but still exchanges datagrams with every tracker. The
 library of 40,000 titles is then replaced, and another title is withdrawn. A viewer with an earlier
 pass keeps asking the server for that title. With --control, the library is not replaced.
+In the variant `upgrade`, the server still runs the latest release.
 """
 
 import time
 
+from harness.builds import LATEST_RELEASE
 from harness.cluster import Cluster
 from harness.content import create_registration
 from harness.network import set_firewall
-from harness.script import IS_CONTROL, run_test
+from harness.script import IS_CONTROL, VARIANT, run_test
 from harness.server import fetch_title_resource
 from harness.tracker import ADMIN_PORT
 from harness.waiting import log_message, poll_until, read_clock, require_condition
@@ -36,6 +38,8 @@ def check_withdrawal() -> tuple[bool, str]:
     cluster.start_trackers()
     register_library(cluster, "1")
     server = cluster.add_server(1)
+    if VARIANT == "upgrade":
+        server.build = LATEST_RELEASE
     server.prefix = ["setpriv", f"--regid={SERVER_GROUP_ID}", "--keep-groups"]
     server.start_process()
     server.wait_until_ready()
@@ -62,4 +66,4 @@ def check_withdrawal() -> tuple[bool, str]:
     )
 
 
-run_test(check_withdrawal, seconds=360, cores=2)
+run_test(check_withdrawal, seconds=360, cores=2, variants=["upgrade"])

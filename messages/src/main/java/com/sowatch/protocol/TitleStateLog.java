@@ -3,6 +3,7 @@ package com.sowatch.protocol;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The titles that have changed since their registration, by revision and then by id. Immutable.
@@ -16,6 +17,9 @@ public record TitleStateLog(List<Entry> entries, List<Entry> withdrawals) {
    */
   private static final int MIN_STATE_COUNT = 16;
 
+  /** A server asks four times a second, and a command withdraws one name. */
+  private static final int MAX_EARLY_WITHDRAWAL_COUNT = 10;
+
   private static final Comparator<Entry> ORDER =
       Comparator.comparingLong(Entry::revision).thenComparingInt(entry -> entry.state.titleId());
 
@@ -28,12 +32,22 @@ public record TitleStateLog(List<Entry> entries, List<Entry> withdrawals) {
   }
 
   public TitleStatePage readPage(TitleStateQuery query, boolean isStale) {
-    return readPage(
-        query.id() == TitleStateQuery.WITHDRAWALS_ID ? withdrawals : entries, query, isStale);
+    return switch (query.id()) {
+      case TitleStateQuery.WITHDRAWALS_ID -> readPage(withdrawals, List.of(), query, isStale);
+      case TitleStateQuery.LATEST_ID -> readPage(entries, getLatestWithdrawals(), query, isStale);
+      default -> readPage(entries, List.of(), query, isStale);
+    };
   }
 
+  /** A server of 92c502a9 never asks for withdrawals alone, however large its backlog is. */
+  private List<Entry> getLatestWithdrawals() {
+    int count = withdrawals.size();
+    return withdrawals.subList(Math.max(0, count - MAX_EARLY_WITHDRAWAL_COUNT), count);
+  }
+
+  /** A page that is not the last ends with the later ones of {@code urgentEntries}. */
   private static TitleStatePage readPage(
-      List<Entry> entries, TitleStateQuery query, boolean isStale) {
+      List<Entry> entries, List<Entry> urgentEntries, TitleStateQuery query, boolean isStale) {
     if (entries.isEmpty()) {
       return new TitleStatePage(new TitleStateQuery(query.id(), 0, 0), true, isStale, List.of());
     }
@@ -41,11 +55,18 @@ public record TitleStateLog(List<Entry> entries, List<Entry> withdrawals) {
     int nextIndex = Math.abs(Collections.binarySearch(entries, position, ORDER) + 1);
     int startIndex = Math.max(0, Math.min(nextIndex, entries.size() - MIN_STATE_COUNT));
     int endIndex = Math.min(entries.size(), startIndex + TitleStatePage.MAX_STATE_COUNT);
+    if (endIndex < entries.size()) {
+      endIndex -= urgentEntries.size();
+    }
     Entry last = entries.get(endIndex - 1);
+    Stream<Entry> laterEntries =
+        urgentEntries.stream().filter(entry -> ORDER.compare(entry, last) > 0);
     return new TitleStatePage(
         new TitleStateQuery(query.id(), last.revision, last.state.titleId()),
         endIndex == entries.size(),
         isStale,
-        entries.subList(startIndex, endIndex).stream().map(Entry::state).toList());
+        Stream.concat(entries.subList(startIndex, endIndex).stream(), laterEntries)
+            .map(Entry::state)
+            .toList());
   }
 }

@@ -8,6 +8,9 @@ import java.util.Comparator;
  * @param id repeated in the page's {@code nextQuery}
  */
 public record TitleStateQuery(int id, long afterRevision, int afterTitleId) {
+  /** Asks for the titles' changes after the server's copy of the catalogue. */
+  public static final int LATEST_ID = 0;
+
   /** Asks for the changes of the revocations instead. */
   public static final int SUBJECTS_ID = 2;
 

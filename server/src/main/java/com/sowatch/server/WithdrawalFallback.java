@@ -49,8 +49,6 @@ final class WithdrawalFallback implements AutoCloseable {
   /** The other steps ask for the latest changes. */
   private static final int STEPS_PER_SCAN_PAGE = 5;
 
-  private static final int LATEST_QUERY_ID = 0;
-
   /** A scan of all states finds those that a rollback has put before the latest position. */
   private static final TitleStateQuery FIRST_SCAN_QUERY = new TitleStateQuery(1, 0, 0);
 
@@ -108,7 +106,7 @@ final class WithdrawalFallback implements AutoCloseable {
     unavailableIds.addAll(storedContent.unavailableIds);
     storedContent.states.forEach(state -> statesById.put(state.titleId(), state));
     trackersByShardId.putAll(storedContent.trackersByShardId);
-    latestQuery = createQuery(LATEST_QUERY_ID, catalogue);
+    latestQuery = createQuery(TitleStateQuery.LATEST_ID, catalogue);
     withdrawalQuery = createQuery(TitleStateQuery.WITHDRAWALS_ID, catalogue);
     subjectQuery = createSubjectQuery(revocations);
   }
@@ -176,7 +174,7 @@ final class WithdrawalFallback implements AutoCloseable {
       }
     }
     TitleStateQuery next = page.nextQuery();
-    if (next.id() == LATEST_QUERY_ID) {
+    if (next.id() == TitleStateQuery.LATEST_ID) {
       latestQuery = selectQuery(latestQuery, page);
       hasBacklog = !page.isLast() || (hasBacklog && page.isStale());
       if (page.isLast() && !page.isStale()) {
@@ -219,7 +217,7 @@ final class WithdrawalFallback implements AutoCloseable {
       unavailableIds.clear();
       statesById.clear();
       undoneRecords = Set.of();
-      latestQuery = createQuery(LATEST_QUERY_ID, catalogue);
+      latestQuery = createQuery(TitleStateQuery.LATEST_ID, catalogue);
       withdrawalQuery = createQuery(TitleStateQuery.WITHDRAWALS_ID, catalogue);
       hasBacklog = false;
       currentAnswerMs = MonotonicClock.readMs();

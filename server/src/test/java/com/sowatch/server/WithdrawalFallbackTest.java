@@ -9,6 +9,7 @@ import com.sowatch.admin.TitleRegistration;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
+import com.sowatch.protocol.TitleStatePage;
 import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.KeyRing;
@@ -24,6 +25,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -78,6 +80,25 @@ class WithdrawalFallbackTest {
     }
 
     assertThat(IntStream.range(0, titleCount).filter(fallback::checkTitle)).hasSize(titleCount);
+  }
+
+  @Test
+  void pagesOfABacklogHaveTheLatestWithdrawalAndEveryChange() {
+    var withdrawal = new TitleState(900, 1, false);
+    var log =
+        new TitleStateLog(
+            IntStream.range(0, 1_000)
+                .mapToObj(id -> new TitleStateLog.Entry(9 + id, new TitleState(id, 1, id != 900)))
+                .toList());
+    TitleStatePage page = log.readPage(new TitleStateQuery(TitleStateQuery.LATEST_ID, 0, 0), false);
+    assertThat(page.states()).contains(withdrawal).hasSize(TitleStatePage.MAX_STATE_COUNT);
+
+    var states = new HashSet<>(page.states());
+    while (!page.isLast()) {
+      page = log.readPage(page.nextQuery(), false);
+      states.addAll(page.states());
+    }
+    assertThat(states).hasSize(1_000);
   }
 
   @Test
