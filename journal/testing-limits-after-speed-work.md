@@ -28,7 +28,7 @@ The planned sizes are 40,000 titles, 3,000 servers and 6,000 groups. Violations 
 
 ## Leads
 
-- **A library's replacement stalls the admin API, without a restore.** Beside 1,500 modelled servers on three tracker cores, a batch failed on every tracker for 68 s, after 10,500 titles. A later withdrawal still bound in time, but polls were timing out 115 s after the last batch. The mechanism looks like that of [catalogue-download-collapse](bugs/catalogue-download-collapse.md).
+- **A library's replacement stalls the admin API, without a restore.** Beside 1,500 modelled servers on three tracker cores, a batch failed on every tracker for 68 s, after 10,500 titles. A later withdrawal still bound in time, but polls were timing out 115 s after the last batch. The mechanism looks like that of [catalogue-download-collapse](bugs/catalogue-download-collapse.md). Since that fix, it [no longer stalls](testing-admin-and-heap-fixes.md).
 - A tracker's disk filled twice. Each time, list p99 reached 4 s, and 400 to 700 needs had no answer. The second time, the successor led within 0.1 s of the quarantine, so the delay may be in how viewers find it.
 - A server that copies titles made almost no progress during a bulk publication. It takes the newest first, which no server has reported yet.
 - A viewer ignores a `title_move` to a shard that its directory lacks. After `shard grow`, it may get `DEFERRED` until its directory is renewed. This was only read.
