@@ -13,7 +13,8 @@ import java.util.Objects;
  * @param servers those that are not live first; possibly only the first of them
  * @param isUnknown whether no shard has answered, so that the other fields are empty
  * @param omittedShardCount the shards that did not answer, whose leases {@code leaseCount} lacks
- * @param hasLostTitle whether a live server has held one of the unserved titles
+ * @param hasLostTitle whether a live server has held an unserved title that has no served
+ *     replacement
  */
 public record FleetStatus(
     int liveCount,

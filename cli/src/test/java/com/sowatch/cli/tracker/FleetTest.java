@@ -147,6 +147,29 @@ class FleetTest {
   }
 
   @Test
+  void lostTitleDegradesTheStatusOnlyUntilItsReplacementIsServed() throws Exception {
+    Path video = Files.write(directory.resolve("film"), new byte[1_000]);
+    Path content = directory.resolve("content");
+    single.runner.runCommand("publish", video, "--bitrate=1", "--content-directory", content);
+    resources.push(new SingleTrackerRoles(single).startServer());
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> readControlTable().contains("served-titles/"));
+    Files.delete(content.resolve(single.client.getTitle("film").title().id() + ".title"));
+    await().atMost(TIMEOUT).until(() -> single.client.getStatus().fleet().hasLostTitle());
+
+    Files.write(video, new byte[2_000]);
+    Path staging = directory.resolve("staging");
+    single.runner.runCommand(
+        "publish", video, "--bitrate=1", "--replace", "--content-directory", staging);
+    assertThat(single.runner.tryCommand("status").output()).contains("DEGRADED");
+
+    single.runner.runCommand("publish", video, "--bitrate=1", "--content-directory", content);
+    await().atMost(TIMEOUT).until(() -> single.runner.tryCommand("status").status() == 0);
+  }
+
+  @Test
   void renamedIspAndPidKeepTheirPolicy() throws Exception {
     Path map = Files.writeString(directory.resolve("network.json"), NETWORK_MAP);
     Path costs = Files.writeString(directory.resolve("costs.json"), COST_MAP);

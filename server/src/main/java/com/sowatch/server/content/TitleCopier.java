@@ -96,7 +96,7 @@ public final class TitleCopier {
         Files.deleteIfExists(partialPath);
         return;
       }
-      if (damagedStamp != null && !hasSpaceForCopy(manifest) && target.isRepairable()) {
+      if (damagedStamp != null && !hasSpaceForCopy(manifest) && target.isRepairable(manifest)) {
         Files.deleteIfExists(partialPath);
         completeFile(target.path(), manifest, fetcher, lock, this::checkRepairSpace);
         return;

@@ -4,9 +4,12 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.source.storage.FileIo;
 import com.sowatch.source.storage.FileStamp;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -94,9 +97,31 @@ record TitlePath(Path path, String digest, long byteCount, int pieceBytes) {
   }
 
   /** Returns whether the file is a damaged copy, and no link to a file elsewhere. */
-  boolean isRepairable() throws IOException {
-    return Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
-        && classifyForRepair() == Match.COPY;
+  boolean isRepairable(Manifest manifest) throws IOException {
+    if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
+      return false;
+    }
+    Match match = classifyForRepair();
+    return match == Match.COPY || (match == Match.UNKNOWN && hasMostPieces(manifest));
+  }
+
+  /** Identifies a copy whose damage covers both its stored manifest and some pieces. */
+  private boolean hasMostPieces(Manifest manifest) throws IOException {
+    long offset = TitleFile.getContentOffset(Manifest.Layout.parseHeader(manifest.getEncoding()));
+    if (Files.size(path) != offset + byteCount) {
+      return false;
+    }
+    int matchCount = 0;
+    try (FileChannel file = FileChannel.open(path)) {
+      for (int piece = 0; piece < manifest.getPieceCount(); piece++) {
+        ByteBuffer buffer = ByteBuffer.allocate(manifest.getPieceLength(piece));
+        if (manifest.matchesPiece(piece, FileIo.readFully(file, offset, buffer))) {
+          matchCount++;
+        }
+        offset += buffer.capacity();
+      }
+    }
+    return 2 * matchCount > manifest.getPieceCount();
   }
 
   /** Returns whether the file has a readable, expected manifest, and not {@code damagedStamp}. */

@@ -2,9 +2,9 @@ package com.sowatch.server.web;
 
 import java.util.function.LongSupplier;
 
-/** Whether trackers answer a gateway in any way. One thread samples; any thread may ask. */
+/** Whether trackers answer a gateway's datagrams. One thread samples; any thread may ask. */
 final class TrackerContact {
-  /** A poll of three silent trackers takes up to 15 s. */
+  private static final int PROBE_SILENCE_MS = 5_000;
   private static final int MAX_SILENCE_MS = 20_000;
 
   private final LongSupplier responseCount;
@@ -15,7 +15,7 @@ final class TrackerContact {
   TrackerContact(LongSupplier responseCount, LongSupplier clockMs) {
     this.responseCount = responseCount;
     this.clockMs = clockMs;
-    lastResponseMs = clockMs.getAsLong();
+    lastResponseMs = clockMs.getAsLong() - MAX_SILENCE_MS - 1;
   }
 
   void sampleResponses() {
@@ -24,6 +24,10 @@ final class TrackerContact {
       sampledCount = count;
       lastResponseMs = clockMs.getAsLong();
     }
+  }
+
+  boolean isProbeDue() {
+    return clockMs.getAsLong() - lastResponseMs > PROBE_SILENCE_MS;
   }
 
   boolean isLost() {

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +23,6 @@ final class TrackerTable implements AutoCloseable {
   private final AdminClient admin;
   private final LogThrottle throttle = new LogThrottle();
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
-  private final AtomicLong responseCount = new AtomicLong();
   private volatile Map<Endpoint, InetSocketAddress> addressesByEndpoint = Map.of();
 
   TrackerTable(AdminClient admin) {
@@ -37,8 +35,8 @@ final class TrackerTable implements AutoCloseable {
     return addressesByEndpoint.isEmpty();
   }
 
-  long getResponseCount() {
-    return responseCount.get();
+  List<InetSocketAddress> listAddresses() {
+    return List.copyOf(addressesByEndpoint.values());
   }
 
   @Nullable InetSocketAddress findAddress(Endpoint tracker) {
@@ -55,7 +53,6 @@ final class TrackerTable implements AutoCloseable {
       while (true) {
         try {
           addressesByEndpoint = indexDirectory(admin.getDirectory());
-          responseCount.incrementAndGet();
         } catch (IOException e) {
           if (HttpError.findStatus(e) == 401) {
             addressesByEndpoint = Map.of();

@@ -81,10 +81,12 @@ public final class WebGateway implements AutoCloseable {
                 config.trackers().shuffleUrls(), () -> credential.readValue().toText()));
     discovery = resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
     var trackers = resources.push(new TrackerTable(admin));
+    var prober =
+        resources.push(new TrackerProber(threads.getEventLoops().next(), credential::readValue));
     contact =
         new TrackerContact(
             () ->
-                trackers.getResponseCount()
+                prober.getResponseCount()
                     + metrics.datagrams.getCount(GatewayMetrics.Outcome.TO_BROWSER),
             MonotonicClock::readMs);
     admission = new Admission(config, trackers, startStun(threads.getEventLoops().next()));
@@ -107,6 +109,9 @@ public final class WebGateway implements AutoCloseable {
                 () -> {
                   reloadCredential();
                   contact.sampleResponses();
+                  if (contact.isProbeDue()) {
+                    prober.sendProbes(trackers.listAddresses());
+                  }
                 },
                 1,
                 1,
@@ -231,8 +236,8 @@ public final class WebGateway implements AutoCloseable {
     process.addGauge("max_connections", "max_connection_count.", config::maxConnectionCount);
     process.addGauge(
         "trackers_reachable",
-        "1 if a tracker accepted the latest poll.",
-        () -> discovery.isReachable() ? 1 : 0);
+        "1 if a tracker accepted the latest poll, and one answers datagrams.",
+        () -> discovery.isReachable() && !contact.isLost() ? 1 : 0);
     process.addGauge(
         "credential_expiry_timestamp_seconds",
         "The Unix time at which trackers stop accepting the gateway's credential.",
@@ -251,7 +256,8 @@ public final class WebGateway implements AutoCloseable {
                 503, "connections are refused: " + refusal.name().toLowerCase(Locale.ROOT));
           }
           if (contact.isLost()) {
-            throw new HttpError(503, "no tracker answers, at trackers.urls or by datagram");
+            throw new HttpError(
+                503, "no tracker answers datagrams; check trackers.urls and the UDP path");
           }
           call.sendJson(Map.of("status", "ready"));
         });

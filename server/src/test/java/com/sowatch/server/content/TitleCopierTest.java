@@ -65,6 +65,30 @@ class TitleCopierTest {
   }
 
   @Test
+  void fileWithoutAHeaderIsRepairedInPlaceOnlyIfMostPiecesMatch() throws Exception {
+    new TitleCopier(directory).copyTitle(7, manifest, PIECES::get);
+    Path path = directory.resolve("7.title");
+    byte[] intact = Files.readAllBytes(path);
+    var copier = new TitleCopier(directory, () -> 0);
+
+    byte[] withLastPiece = intact.clone();
+    Arrays.fill(withLastPiece, 0, intact.length - 1, (byte) 0);
+    Files.write(path, withLastPiece);
+    assertThatThrownBy(() -> copier.copyTitle(7, manifest, FileStamp.readStamp(path), PIECES::get))
+        .hasMessageContaining("bytes free");
+    assertThat(path).hasBinaryContent(withLastPiece);
+
+    byte[] withTwoPieces = intact.clone();
+    Arrays.fill(withTwoPieces, 0, intact.length - 3, (byte) 0);
+    Files.write(path, withTwoPieces);
+    copier.copyTitle(7, manifest, FileStamp.readStamp(path), PIECES::get);
+
+    TitleFile file = TitleFile.readHeader(path);
+    assertThat(file.isSealed()).isTrue();
+    assertThat(file.computeManifest().getDigest()).isEqualTo(manifest.getDigest());
+  }
+
+  @Test
   void interruptedCopyKeepsOnlyItsIntactPieces() throws Exception {
     var copier = new TitleCopier(directory);
     assertThatThrownBy(() ->

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.admin;
 
 import com.sowatch.admin.FleetStatus;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.ranking.ServerInspector;
@@ -231,7 +232,26 @@ public final class FleetMonitor implements AutoCloseable {
         servers,
         false,
         Math.max(0, control.getLayout().getValue().getShards().size() - sample.shardCount),
-        !unservedIds.isEmpty() && unservedIds.intersects(servedTitles.readIds()));
+        hasLostTitle(unservedIds));
+  }
+
+  /**
+   * A replaced title counts only until its replacement has a source, since viewers then get that.
+   */
+  private boolean hasLostTitle(BitSet unservedIds) {
+    if (unservedIds.isEmpty()) {
+      return false;
+    }
+    BitSet lostIds = servedTitles.readIds();
+    lostIds.and(unservedIds);
+    for (TitleRecord replaced : catalogue.listAllReplacedRecords()) {
+      if (lostIds.get(replaced.getId())
+          && catalogue.listRecords(replaced.entry().name()).stream()
+              .anyMatch(record -> record.isCurrent() && !unservedIds.get(record.getId()))) {
+        lostIds.clear(replaced.getId());
+      }
+    }
+    return !lostIds.isEmpty();
   }
 
   /** The map may have changed since the server was last live. */
