@@ -27,6 +27,8 @@
 
 | Check | Verdict | Reason |
 |---|---|---|
+| `cases/packet-limit`, 1.5 times the normal rate | **Expected failure**, in `sim` | [outage-retry-rate](bugs/outage-retry-rate.md) |
+| `cases/disk_smaller_than_cache` | Restored | Its short reads no longer stored pieces. It reads whole ones, requires that they fill the disk, and judges every read |
 | `ClientFaultTest` | Restored | The first seed must meet all three limits alone again, beside the three together. It has 0 to 8 direct pieces against 10, and runs without a fault have up to 6, so a change of timing can fail it |
 | `LeaderPlacementTest`, cold trackers | **Expected failure** | They pace nobody, and expire 34 peers (K27) |
 | `LeaderPlacementTest`, a planned transfer | Restored | No list had this one: its 0.5% had become 1% of a wider sum. Both limits apply |
@@ -67,3 +69,7 @@ Another run failed `recovery`, and a setup timed out, on cores where running tra
 
 stored-query, deleted-title-bypass, partial-outage, [starved-survivor](bugs/starved-survivor.md) and [queued-overload](bugs/queued-overload.md) have one now.
 Limits of size, speed or cost that only benchmarks show still have none, nor do control-1, open-6, W9, old SDKs, or a blocked port in a cluster of one shard.
+
+## Not examined
+
+The system tests of overload with thin margins, those that were given more cores, setups that fail on busy cores, the tests that need `CAP_SYS_NICE`, the lost coverage that [an earlier review](replaced-checks-review.md) left, and the ported tests that never ran against their bug. They need idle cores.

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -325,6 +326,23 @@ class OverloadTest {
 
     assertThat(run.getTotal(Metric.PACED_REPLIES)).isZero();
     assertThat(sumSeries(run, Metric.REFUSED_LIST_REQUESTS, 30, 100)).isZero();
+  }
+
+  @ExpectedFailure("outage-retry-rate")
+  @Test
+  void outageRaisesTheSendRateByAtMostHalf() throws IOException {
+    Measurements run =
+        runScenario(
+            "packet_limit: 1.2",
+            "{at: 20s, event: partition_tracker, tracker: all, duration: 10s, traffic: clients}");
+
+    long peakCount =
+        IntStream.range(20, 60)
+            .mapToLong(second -> sumSeries(run, Metric.RESIDENT_EXCHANGES, second, second + 5))
+            .max()
+            .orElseThrow();
+    assertThat(4.0 * peakCount / sumSeries(run, Metric.RESIDENT_EXCHANGES, 0, 20))
+        .isLessThanOrEqualTo(1.5);
   }
 
   @ParameterizedTest
