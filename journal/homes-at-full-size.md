@@ -117,3 +117,7 @@ H4: intervals with an offer can be 13 or 20 s. C25: a dormant peer renews within
 
 No planned move fell in the 15 s after the zone's loss, and the seconds from 18 to 25 had no peak. The machines were also calmer than in runs 2 to 4, so this does not show that the earlier peak is gone.
 Trackers used 10.2 cores before the faults, against 9.0 and 9.6 on other machines. The delivery cost was 20.0%, against 19.0 and 19.1% on other seeds.
+On one seed of `homes-sample` in `sim`, 40dffb7d and 7300167c had the same cost to every digit, 16.02%.
+
+**The gate has become stricter since these runs.** It now [counts refreshes that are deferred outside faults](restored-checks.md). Computed from their series, that adds 0.35, 0.39 and 0.18% to runs 3, 4 and this one, and 0.11% to run 5, so all four would miss the limit of 0.1%.
+In the first minute, `homes` defers 0.12 to 0.15% for [peers that are listed intermittently](woken-links.md). The rest comes in bursts, probably from planned moves, since a new leader defers too. Scheduling a viewer's refresh after its source's next exchange could remove the first part, and has not been tried.

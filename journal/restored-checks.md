@@ -20,7 +20,7 @@
 | `MetadataDurabilityTest`, four files once ready | Restored, with a fix | Between full scans, a tracker looked only at new titles, so it was ready with a replaced, empty directory. It now checks that one file of the last full scan still exists. The former failure depended on timing, and was not reproduced. A single vanished file still waits for the scan, up to 60 s |
 | `RecoveryTest`, the order of starts | Restored | Both orders run. The former may drop an uncommitted change, so it repeats that, and requires every value on all three nodes |
 | The lab's `refusals_beside_idle_server` | Restored | It counts deferred joins and repairs. Those also count as refusals while a lease is usable |
-| The gate's `refused_share` | Restored | It counts deferred refreshes, except during a fault and for 30 s after it. It is stricter than before for moves for load. In `sim` with 6,000 viewers, `homes` defers 0.07% of its requests, against a limit of 0.1%, and `steady` none. Earlier runs were not scored again |
+| The gate's `refused_share` | Restored | It counts deferred refreshes, except during a fault and for 30 s after it. It is stricter than before for moves for load. In `sim` with 6,000 viewers, `homes` defers 0.07% of its requests, against a limit of 0.1%, and `steady` none. The runs with 2M viewers [would miss it](homes-at-full-size.md#after-the-fixes-that-followed) |
 | The audits' `live_source` and `free_server` | Restored | They judge deferred joins and repairs. `audit_mutations` detects such a reply, and two real histories had none |
 
 ## Loosened earlier
@@ -73,3 +73,5 @@ Limits of size, speed or cost that only benchmarks show still have none, nor do 
 ## Not examined
 
 The system tests of overload with thin margins, those that were given more cores, setups that fail on busy cores, the tests that need `CAP_SYS_NICE`, the lost coverage that [an earlier review](replaced-checks-review.md) left, and the ported tests that never ran against their bug. They need idle cores.
+
+Another model reviewed the change to `availability`, by reading. It accepts it: without a quorum no answer is promised, and the part of a gap before that loss is still charged to the earlier fault.
