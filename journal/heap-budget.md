@@ -59,4 +59,4 @@ It took seven map versions and the response buffers from the shards at all times
 - [Servers' sets of titles](bugs/server-titles-heap.md) are bounded when a server registers. Those of known servers grow with the catalogue, up to its limit, and with the replicas that a tracker takes over.
 - Request bodies, manifests being sent, and responses below 64 KiB are bounded only by the number of connections.
 
-The counted state is well above the real one. A full leader's heap had about 55% of it with one range for each peer, and 25% with 100, by the collector's log of one run each.
+The counted state is well above the real one. A full leader's heap had about 60% of it with one range for each peer, and 25% with 100, by the collector's log of one run each.
