@@ -19,7 +19,7 @@ Each machine was a network and mount namespace with the manual's address and pat
 | Server, account service with a login, `publish` of a file and from the CDN, `watch` of the latter | As written |
 | Gateway, certificates, a page in Chromium | `active`, and playing. The table of ports lacked the gateways' UDP |
 | Rollout, Prometheus, `report savings` | As written; all six targets were up |
-| Backup, loss of all disks, restore, `policy import`, `title add-hashes` | As written. A `peers off` written seconds before the loss had reached no follower; one written 8 s before was reported |
+| Backup, loss of all disks, restore, `policy import`, `title add-hashes` | As written. A `peers off` written seconds before the loss was not reported, presumably since followers poll every 3 to 5 s; one written 8 s before was reported |
 | Add, restart, drain and resume trackers; `shard grow`; `node recover` and two new trackers | As written |
 | `node remove`, then stop the process | **`status` failed.** It passed on all three members when repeated after the fix |
 
@@ -33,6 +33,7 @@ Each machine was a network and mount namespace with the manual's address and pat
 - `cluster init --timeout` 8 and 3 ended after 9.7 s and 3.9 s beside a paused seed, and a repeat restored the backup.
 - During an upgrade from 92c502a9, policy commands exited with 0 through old and new trackers, and the old `status` read the new one's answer.
 - The workaround of [alto-16](bugs/alto-16.md): 401 without it, 200 with it.
+- With the four fixes, eight system tests of these areas passed, among them `operations/manual_gives_pages_that_use_peers` and `field/wrong_clock_beside_dead_tracker`.
 
 ## Review
 
