@@ -66,3 +66,5 @@ def _prepare_namespaces() -> None:
     subprocess.run(
         ["mount", "-t", "tmpfs", "-o", "mode=755", "tmpfs", performance_directory], check=True
     )
+    # A tracker deletes the watermarks of data directories that its mount namespace lacks.
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)

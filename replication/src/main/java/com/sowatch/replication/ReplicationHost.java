@@ -101,6 +101,15 @@ public final class ReplicationHost implements AutoCloseable {
     context.transport().getFoundingGuard().setRemovedNodes(isRemovedNode);
   }
 
+  /**
+   * Names the nodes that were removed for good. After a forced recovery they may be a quorum of the
+   * former members, so each group that has dropped them refuses their requests, and its leader
+   * stops their replicas. Every request reads this set, whereas {@link #setRemovedNodes} may lock.
+   */
+  public void setRetiredNodeIds(Set<Integer> nodeIds) {
+    context.transport().setRetiredNodeIds(nodeIds);
+  }
+
   /** Returns the nodes with another founding id that have recently met this one. */
   public List<Integer> listOtherFoundingNodeIds() {
     return context.transport().getFoundingGuard().listConflictingNodeIds();

@@ -120,10 +120,23 @@ final class MemberClient {
   void checkIncarnation(int nodeId, long incarnation) {
     if (!incarnations.admitIncarnation(nodeId, incarnation)) {
       // If the node's address leads to that replica again, it must restart to take part.
-      byte[] request = new IncarnationRequest(incarnation, groupId).encode();
-      var _ = transport.sendRequest(nodeId, Lane.CONTROL, END_INCARNATION, request, QUERY_TIMEOUT);
+      endIncarnation(nodeId, incarnation);
       throw new ReplicationException("another replica has since started as node " + nodeId);
     }
+  }
+
+  /** Makes the running replica of {@code nodeId} restart without its watermark. Does not block. */
+  void stopReplica(int nodeId) {
+    byte[] request = new DigestRequest(groupId, 0).encode();
+    var _ =
+        transport
+            .sendRequest(nodeId, Lane.CONTROL, READ_DIGEST, request, QUERY_TIMEOUT)
+            .thenAccept(bytes -> endIncarnation(nodeId, LogDigest.decode(bytes).incarnation()));
+  }
+
+  private void endIncarnation(int nodeId, long incarnation) {
+    byte[] request = new IncarnationRequest(incarnation, groupId).encode();
+    var _ = transport.sendRequest(nodeId, Lane.CONTROL, END_INCARNATION, request, QUERY_TIMEOUT);
   }
 
   /** Queries all of {@code nodeIds} at once. They may include this node. */

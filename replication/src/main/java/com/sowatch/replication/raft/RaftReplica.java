@@ -382,6 +382,16 @@ public final class RaftReplica implements Replica {
     return node.getTerm();
   }
 
+  /** Never blocks. */
+  boolean hasVoter(int nodeId) {
+    return node.readVoterIds().contains(nodeId);
+  }
+
+  /** Never blocks. */
+  boolean isLeaderWithout(int nodeId) {
+    return applier.getLeadership() != null && !hasVoter(nodeId);
+  }
+
   boolean isLockHeld() {
     return node.isLockHeld();
   }
@@ -440,7 +450,7 @@ public final class RaftReplica implements Replica {
   }
 
   void forceMembers(Set<Integer> memberIds) {
-    LOGGER.warn("Group {}: an operator forces the members to {}", groupId, memberIds);
+    LOGGER.warn("Group {}: forcing the members to {}", groupId, memberIds);
     ConfigurationEntry current = node.getConfiguration();
     if (!current.isStable()) {
       // JRaft ignores a reset to the new half of an unfinished change, so first leave that change.

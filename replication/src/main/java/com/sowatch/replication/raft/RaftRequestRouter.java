@@ -17,8 +17,11 @@ import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
 import com.sowatch.replication.ReplicationException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,9 +33,14 @@ public final class RaftRequestRouter {
   /** Bounds the threads that a stalled disk can tie up. A snapshot download holds one. */
   private static final int MAX_BLOCKING_REQUESTS = 256;
 
+  private static final int STOP_INTERVAL_SECONDS = 1;
+
   private final HostContext host;
   private final Map<String, RaftReplica> replicas;
   private final Semaphore blockingPermits = new Semaphore(MAX_BLOCKING_REQUESTS);
+
+  /** The retired nodes whose replicas were stopped in the last {@link #STOP_INTERVAL_SECONDS}. */
+  private final Set<Integer> stoppedIds = ConcurrentHashMap.newKeySet();
 
   private RaftRequestRouter(HostContext host, Map<String, RaftReplica> replicas) {
     this.host = host;
@@ -56,6 +64,18 @@ public final class RaftRequestRouter {
     host.transport().registerHandler(MemberClient.DISCARD_REPLICA, router::handleDiscardReplica);
     host.transport().registerHandler(MemberClient.FORCE_MEMBERS, router::handleForceMembers);
     host.transport().registerHandler(MemberClient.PREPARE_TO_LEAD, router::handlePrepareToLead);
+    host.transport().setRetiredSenderListener(router::stopRetiredReplicas);
+  }
+
+  /** A retired quorum may have dropped this node too, and then sends it no request of a group. */
+  private void stopRetiredReplicas(int nodeId) {
+    if (stoppedIds.add(nodeId)) {
+      CompletableFuture.delayedExecutor(STOP_INTERVAL_SECONDS, TimeUnit.SECONDS)
+          .execute(() -> stoppedIds.remove(nodeId));
+      replicas.values().stream()
+          .filter(replica -> replica.isLeaderWithout(nodeId))
+          .forEach(replica -> replica.getMembers().stopReplica(nodeId));
+    }
   }
 
   private <T extends Message> void registerMethod(
@@ -228,6 +248,9 @@ public final class RaftRequestRouter {
       throw new ReplicationException("group " + groupId + " is not started");
     }
     replica.checkRunning();
+    if (host.transport().isRetired(senderId) && !replica.hasVoter(senderId)) {
+      throw new ReplicationException("node " + senderId + " is retired");
+    }
     replica.getGate().addContact(senderId);
     return replica;
   }

@@ -43,13 +43,15 @@ public final class DataDirectory implements AutoCloseable {
   private static final Set<Path> LOCKED_ROOTS = ConcurrentHashMap.newKeySet();
 
   private final Path root;
+  private final int nodeId;
   private final Path groupsDirectory;
   private final FileChannel lockFile;
   private final WriteAheadLog writeAheadLog;
   private final WatermarkDirectory watermarks;
 
-  private DataDirectory(Path root, FileChannel lockFile) {
+  private DataDirectory(Path root, int nodeId, FileChannel lockFile) {
     this.root = root;
+    this.nodeId = nodeId;
     this.groupsDirectory = root.resolve("groups");
     this.lockFile = lockFile;
     this.writeAheadLog = new WriteAheadLog(root, WRITE_AHEAD_FILE_BYTES);
@@ -69,7 +71,7 @@ public final class DataDirectory implements AutoCloseable {
       if (lockFile.tryLock() == null) {
         throw new IOException("data directory " + root + " is in use by another process");
       }
-      var directory = new DataDirectory(root, lockFile);
+      var directory = new DataDirectory(root, nodeId, lockFile);
       try {
         directory.bindIdentity(
             "format " + FORMAT_VERSION + ", cluster " + clusterId + ", node " + nodeId);
@@ -133,7 +135,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private ReplicaStorage openStorage(String groupId, long segmentBytes) throws IOException {
-    Watermark watermark = watermarks.openWatermark(groupId);
+    Watermark watermark = watermarks.openWatermark(groupId, nodeId);
     try {
       return ReplicaStorage.open(
           groupsDirectory.resolve(groupId), writeAheadLog, watermark, segmentBytes);

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * /dev/shm/sowatch-USER/ID.link            a symbolic link to the data directory
  * /dev/shm/sowatch-USER/ID/lock
- * /dev/shm/sowatch-USER/ID/GROUP.watermark
+ * /dev/shm/sowatch-USER/ID/GROUP.NODE.watermark
  * </pre>
  */
 public final class WatermarkDirectory implements AutoCloseable {
@@ -40,6 +40,11 @@ public final class WatermarkDirectory implements AutoCloseable {
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rwx------");
   private static final String LINK_SUFFIX = ".link";
+
+  /** The owner locks both bytes. Others test only the second, so that the first stays available. */
+  private static final int OWNER_LOCK_OFFSET = 0;
+
+  private static final int PROBED_LOCK_OFFSET = 1;
 
   /**
    * Closing any descriptor of a file drops the process's POSIX lock, so never open it twice.
@@ -76,9 +81,10 @@ public final class WatermarkDirectory implements AutoCloseable {
       deleteOrphans();
       Files.createDirectories(directory);
       lockFile = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
-      if (lockFile.tryLock() == null) {
+      if (lockFile.tryLock(OWNER_LOCK_OFFSET, 1, false) == null) {
         throw new IOException("another process uses it");
       }
+      lockFile.lock(PROBED_LOCK_OFFSET, 1, false);
       LOCKED_DIRECTORIES.add(directory);
       return new WatermarkDirectory(directory, lockFile);
     } catch (IOException | UnsupportedOperationException e) {
@@ -91,8 +97,10 @@ public final class WatermarkDirectory implements AutoCloseable {
     }
   }
 
-  Watermark openWatermark(String groupId) {
-    return Watermark.open(lockFile == null ? null : directory.resolve(groupId + ".watermark"));
+  /** Another node may have used the same data directory's path since the last reboot. */
+  Watermark openWatermark(String groupId, int nodeId) {
+    return Watermark.open(
+        lockFile == null ? null : directory.resolve(groupId + "." + nodeId + ".watermark"));
   }
 
   @Override
@@ -137,7 +145,7 @@ public final class WatermarkDirectory implements AutoCloseable {
       return true;
     }
     try (FileChannel file = FileChannel.open(directory.resolve("lock"), WRITE)) {
-      return file.tryLock() == null;
+      return file.tryLock(PROBED_LOCK_OFFSET, 1, false) == null;
     } catch (NoSuchFileException _) {
       return false;
     }

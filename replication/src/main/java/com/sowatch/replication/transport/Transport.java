@@ -27,6 +27,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -35,6 +36,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /** Named requests between the nodes of a cluster. No request waits for the network. */
@@ -68,6 +70,8 @@ public final class Transport implements AutoCloseable {
 
   private final AtomicLong nextIncarnation = new AtomicLong(new SecureRandom().nextLong());
   private volatile BooleanSupplier nodeIdOwnership = () -> true;
+  private volatile Set<Integer> retiredNodeIds = Set.of();
+  private volatile IntConsumer retiredSenderListener = _ -> {};
   private final HostSettings settings;
   private final FoundingGuard guard = new FoundingGuard();
   private final Map<String, Messenger.Handler> handlers = new ConcurrentHashMap<>();
@@ -145,9 +149,30 @@ public final class Transport implements AutoCloseable {
     return nodeIdOwnership.getAsBoolean();
   }
 
+  public void setRetiredNodeIds(Set<Integer> nodeIds) {
+    retiredNodeIds = Set.copyOf(nodeIds);
+  }
+
+  /** See {@link com.sowatch.replication.ReplicationHost#setRetiredNodeIds}. */
+  public boolean isRetired(int nodeId) {
+    return nodeId != settings.nodeId() && retiredNodeIds.contains(nodeId);
+  }
+
+  /** {@code listener} gets the sender of each request from a retired node, on an event loop. */
+  public void setRetiredSenderListener(IntConsumer listener) {
+    retiredSenderListener = listener;
+  }
+
   /** Registers a handler that runs on an event loop, so it must not block. */
   public void registerHandler(String name, Messenger.Handler handler) {
-    if (handlers.putIfAbsent(name, handler) != null) {
+    Messenger.Handler observedHandler =
+        (senderId, request) -> {
+          if (isRetired(senderId)) {
+            retiredSenderListener.accept(senderId);
+          }
+          return handler.handleRequest(senderId, request);
+        };
+    if (handlers.putIfAbsent(name, observedHandler) != null) {
       throw new IllegalArgumentException("a handler is already registered for " + name);
     }
   }

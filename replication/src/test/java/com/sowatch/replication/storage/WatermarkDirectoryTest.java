@@ -22,4 +22,47 @@ class WatermarkDirectoryTest {
 
     assertThat(WatermarkDirectory.getPath(dataDirectory)).doesNotExist();
   }
+
+  @Test
+  void startOfAnotherProcessNeverDisablesWatermarks(@TempDir Path root) throws Exception {
+    Path dataDirectory = root.toRealPath();
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                RepeatedStarts.class.getName(),
+                Files.createDirectory(dataDirectory.resolve("other")).toString())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      assertThat(process.getInputStream().read()).isNotNegative();
+      for (int term = 1; term <= 1_000; term++) {
+        try (var directory = WatermarkDirectory.open(dataDirectory)) {
+          Watermark watermark = directory.openWatermark("group", 1);
+          Watermark.Content content = watermark.getInitialContent();
+          assertThat(content == null ? 0 : content.term()).isEqualTo(term - 1);
+          watermark.raiseTerm(term);
+          watermark.setIncarnations(new byte[Integer.BYTES]);
+          watermark.close();
+        }
+      }
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  /** Runs until it is killed or its parent has exited. */
+  static final class RepeatedStarts {
+    private RepeatedStarts() {}
+
+    static void main(String[] arguments) {
+      ProcessHandle parent = ProcessHandle.current().parent().orElseThrow();
+      WatermarkDirectory.open(Path.of(arguments[0])).close();
+      System.out.println("started");
+      while (parent.isAlive()) {
+        WatermarkDirectory.open(Path.of(arguments[0])).close();
+      }
+    }
+  }
 }

@@ -133,8 +133,10 @@ final class Controller implements AutoCloseable {
         .forEach((group, voterIds) -> changeVoters(view, group, voterIds));
     voterPlanner
         .planForcedStarts(view, nowMs)
-        .forEach((group, ids) -> forceStart(view, group, ids));
-    voterPlanner.planEmptyStarts(view, nowMs).forEach((group, ids) -> forceStart(view, group, ids));
+        .forEach((group, ids) -> forceStart(view, group, ids, "one of its founders is down"));
+    voterPlanner
+        .planEmptyStarts(view, nowMs)
+        .forEach((group, ids) -> forceStart(view, group, ids, "no tracker has any of its data"));
     view.layout().groups().stream()
         .filter(group -> ReplicaPlanner.isChangeDue(view, group))
         .forEach(group -> changeMembers(view, group));
@@ -317,12 +319,17 @@ final class Controller implements AutoCloseable {
         });
   }
 
-  private void forceStart(ClusterView view, Placement group, List<Integer> voterIds) {
+  private void forceStart(
+      ClusterView view, Placement group, List<Integer> voterIds, String reason) {
     var command = LocalReplicas.GroupCommand.create(view, voterIds.getFirst(), group, voterIds);
     startCommand(
         group,
         changingGroupIds,
-        () -> rpc.callNode(voterIds.getFirst(), LocalReplicas.FORCE_RECOVERY, command));
+        () -> {
+          rpc.callNode(voterIds.getFirst(), LocalReplicas.FORCE_RECOVERY, command);
+          LOG.warn("{} starts empty on nodes {}, because {}", group.groupId(), voterIds, reason);
+          return true;
+        });
   }
 
   private void changeMembers(ClusterView view, Placement group) {

@@ -100,6 +100,9 @@ final class LocalReplicas {
 
   /** Starts and removes replicas. One that cannot start does not keep the others from starting. */
   synchronized void applyLayout(Layout layout) throws IOException {
+    Set<Integer> retiredIds = new TreeSet<>(layout.nodes().keySet());
+    layout.getMemberIds().forEach(retiredIds::remove);
+    host.setRetiredNodeIds(retiredIds);
     List<String> failures = new ArrayList<>();
     for (int index = 0; index < layout.groups().size(); index++) {
       Placement group = layout.groups().get(index);
