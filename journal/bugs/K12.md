@@ -25,8 +25,9 @@ If the disk reaches the watermark, the restart is no more than a pause, and a ma
 | B leaves its position in the memory of A and C | Unsafe. B restarts with A's copy while C is cut off, and commits. It returns with the disk of its clean stop, and C's copy vouches for it. With one holder it is safe, but that holder may be the one that dies |
 | **Local shared memory** | Chosen. One mechanism for all three, and no change of a protocol or of the data directory |
 
-**Cost.** One `write` to a tmpfs for each stored batch of a group, and a page of memory for each replica. A new container usually has a new `/dev/shm`, and so counts as a reboot.
+**Cost.** A seek and a write on a tmpfs for each stored batch of a group (1 to 4 µs on busy cores), and a page of memory for each replica. A new container usually has a new `/dev/shm`, and so counts as a reboot.
 A virtual machine that is rolled back with its memory restores the watermark too. Its peers then know of the later incarnation, if there was one; without one, the resumed process had already forgotten its acknowledgements.
+Restarting that process before it rejoins used to make it safe, and now a reboot is needed. The same holds if a backup of files restores `/dev/shm`.
 
-**Tests.** `model/fencing.pml` holds with 5 entries and one restart (3.2M states), and with 4 and two (8.2M), and fails with `NO_WATERMARK`. `RestartTest`, `RandomFaultTest.restartBesideDeadVoterLosesNoAcknowledgedEntry` and `AutomaticRecoveryTest.trackerRestartsAsAnotherDies` check the code.
+**Tests.** `model/fencing.pml` holds with 5 entries and one restart (3.2M states), and with 4 and two (8.2M), and fails with `NO_WATERMARK`. `RestartTest`, `RandomFaultTest.restartBesideDeadVoterLosesNoAcknowledgedEntry` and `AutomaticRecoveryTest.trackerRestartsAsAnotherDies` check the code, and `restore/restart_beside_dead_tracker` the programs.
 `RecoveryTest.intactReplicaRebootsBesideDeadVoter` is the expected failure.

@@ -10,6 +10,7 @@ Found by a model [testing the founding](../testing-founding-and-upgrade.md). Eac
 
 **A wrong guess.** I had left that to the operator, because a rolled-back layout may omit a running replica. But on a member, that replica is reported, and a silent member prevents the start. On any other tracker it is of the lost history, and is deleted at its first contact with the control leader.
 
-**Cost.** A shard whose three replicas all fail their checksums also starts empty. Their files stay in `groups/ID.corrupt`.
+**Cost.** A shard whose three replicas all fail their checksums also starts empty. Their files stay in `groups/ID.corrupt`. Only the logs tell of that loss: the control leader warns that the shard starts empty, and `status` is ready afterwards.
+As after `node recover`, a source may be assigned more than its slots until the lost leases have expired.
 
 **Tests.** `AutomaticRecoveryTest.shardWhoseReplicasWereAllDiscardedStartsAgain` and `VoterPlannerTest.shardIsStartedAgainOnlyIfNoMemberCanHaveItsData`.

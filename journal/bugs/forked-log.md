@@ -26,4 +26,5 @@ The leader later finds the fork, and the replica is rebuilt. That check had a ga
 
 **What remains open.** If one of the two rolled-back voters is then lost too, and no index since the fork has the same term on the other and the third, the third can still win a forced recovery.
 The voter's log then looks like an old disk with uncommitted entries, beside a third replica that has the acknowledged ones. That takes two lost disks instead of three, so the third is preferred.
+A fix is left to try. Every leader of two voters needs both votes, so neither's entries are replaced, and another term at any common index already shows the fork. That fails if the logs share no index, or after an unfinished forced recovery.
 For the control group, the losing side is saved in `diverged-ID` and named by `status`. `ForkedLogTest.valuesOfOtherTermsSinceARollbackOutlastAForcedRecovery` is the expected failure.

@@ -22,6 +22,6 @@ A lost base passes with a probability of 2^-16. Where the tag cannot be recomput
 - A subject keeps 8 claims. If one has had 8 writes since the base, the tag is unknown and the base is accepted. The expected failure is `WriteBasesTest.baseOfALostHistoryIsUnknownAfterClaimsWereEvicted`.
 - Trackers compare their copies by plain positions, so one that kept the lost history sees no fork. The base of `node recover` is a plain position too. Sending the tag with each fetch was not tried. The expected failure is `TermHistoryTest.positionOfALostHistoryIsUnknownAfterARollbackWithinATerm`.
 
-Restart the trackers after such a rollback, before they accept requests; that starts a term.
+Reboot the machines after such a rollback, before they accept requests. That starts a term, and deletes the [watermarks](K12.md), which a restart would trust.
 
 **Test.** `WriteBasesTest`, on tables. No virtual machine was rolled back.

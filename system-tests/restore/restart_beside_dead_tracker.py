@@ -4,7 +4,8 @@ Tracker 3 is down while 1 and 2 acknowledge writes. Then both are killed, and 2 
 intact disk they must elect a leader. In each variant, tracker 2 returns with an old copy of its
 disk, and no write may be lost:
 
-old_disk: nothing else happens. old_groups: only `groups/` is old.
+old_disk: nothing else happens. old_groups: only `groups/` is old, which the write-ahead files may
+repair.
 full_memory, cleaned_memory, foreign_memory: during the writes, /dev/shm is full, or the directory
 of the watermarks was deleted, or it belongs to another user.
 other_path (foreign-watermark): the copy is restored where tracker 3 had its data earlier, as on a
@@ -78,7 +79,7 @@ def check_writes() -> tuple[bool, str]:
     if VARIANT == "foreign_memory":
         run_command("chown root", WATERMARK_DIRECTORY)
     if VARIANT and not IS_CONTROL:
-        part = "groups" if VARIANT == "old_groups" else ""
+        part = "replication/groups" if VARIANT == "old_groups" else ""
         shutil.rmtree(restarted.data_directory / part)
         shutil.copytree(Path("copy", part), restarted.data_directory / part)
     if VARIANT == "other_path":
