@@ -41,3 +41,5 @@ All three are fixed. No script was run with `--control`.
 - The downloads' slots follow the heap, not the uplink, so a slow uplink delays operators' requests.
 - A large map pushed beside shards that are full of viewers, and [the budget's other gaps](heap-budget.md#what-the-budget-does-not-cover).
 - `homes` with 500,000 viewers on heaps of 2.7 GiB.
+
+Another model reviewed the lower bound in `shardsGetWhatThePlannedMapAndCatalogueDoNotUse`, 86% for 94% at 2.7 GiB. It accepts it as the cost of the fix of a crash: the former share cannot meet the stricter sum. Its effect on `homes` at that heap is not measured.
