@@ -85,6 +85,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The gaps of a savings report](report-gaps.md)
 - [Promises that the manual had lost, and its contradictions](restated-promises.md)
 - [The runbook's procedures at the planned sizes](runbook-at-full-size.md)
+- [Restoring loosened checks](restored-checks.md)
 
 ## Viewers and servers
 
@@ -203,12 +204,22 @@ One file for each design decision: the problem, every option with its numbers, a
 - [An audit of the trackers' core, the upgrade and restores](audit-core-and-upgrade.md)
 - [Testing the clients after the speed work](testing-clients-after-speed-work.md)
 - [Testing the limits after the work on speed](testing-limits-after-speed-work.md)
+- [Testing the fixes of the admin API's load and of the heap](testing-admin-and-heap-fixes.md)
+- [Testing the copies of the policy, the JWKS limit and the reserved ids](testing-history-fixes.md)
+- [Testing the fixes to the operator's tools](testing-operator-fixes.md)
+- [Testing the fixes of pages, moves and the queue detector](testing-page-and-move-fixes.md)
+- [Testing the fixes of the trackers' replication](testing-replication-fixes.md)
+- [Testing the fixes of the reports](testing-report-fixes.md)
 
 ## Bugs
 
 ### Open
 
-- [late-https: a playing viewer turns to HTTPS only after 10 to 23 s](bugs/late-https.md)
+- [outage-retry-rate: an outage of the trackers raises the clients' send rate by over half](bugs/outage-retry-rate.md)
+- [queued-overload: behind a queue of seconds, a lasting overload leaves requests unanswered](bugs/queued-overload.md)
+- [slow-handshake: two browsers whose handshake is slow share nothing](bugs/slow-handshake.md)
+- [slow-retransmission: a lost heartbeat reaches its leader only after 1.8 s](bugs/slow-retransmission.md)
+- [starved-survivor: after a zone's loss, a starved tracker replies late](bugs/starved-survivor.md)
 - [reply-policer: a policer outside the machine that drops replies causes a lasting collapse](bugs/reply-policer.md)
 - [drill-policy: a server from a test cluster turns production's peers off](bugs/drill-policy.md)
 - [released-viewer-withdrawal: a viewer of release 0.4.0 with an invalid token missed a withdrawal](bugs/released-viewer-withdrawal.md)
@@ -246,8 +257,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K19: viewers without a lease banned any peer](bugs/K19.md)
 - [pass-reuse: a pass opens another title that has reused its id](bugs/pass-reuse.md)
 - [deleted-title-bypass: a page with `url` plays a deleted title from the CDN](bugs/deleted-title-bypass.md)
-- [hung-cache-write: a hung disk halved the playback rate](bugs/hung-cache-write.md)
-- [relays-2: a stale `offered-until` skipped the restart hold](bugs/relays-2.md)
 - [repeated-report: a viewing report whose acknowledgement was lost was counted twice, without a warning](bugs/repeated-report.md)
 - [partial-outage: a tracker keeps a shard whose port or replies are blocked](bugs/partial-outage.md)
 - [reported-withdrawal: trackers know of a lost withdrawal, and let the title play](bugs/reported-withdrawal.md)
@@ -255,10 +264,37 @@ One file for each design decision: the problem, every option with its numbers, a
 - [repeated-requests: repetitions keep an account service overloaded after a pause](bugs/repeated-requests.md)
 - [runbook-4: after a restore, a name goes back to the title that it replaced](bugs/runbook-4.md)
 - [second-format: a second format in a subdirectory is not published](bugs/second-format.md)
-- [outage-3: a dead pooled connection blocked descriptors for 20 s](bugs/outage-3.md)
+- [returned-revocation: a returning server revokes a user again after an acknowledged undo](bugs/returned-revocation.md)
 
 ### Fixed
 
+- [drill-on-removed-address: a drill on a removed tracker's machine blocks production's admin writes](bugs/drill-on-removed-address.md)
+- [entry-changes: an open player got another rendition's segments after the page joined again](bugs/entry-changes.md)
+- [foreign-watermark: one tracker's watermark vouches for another's old disk](bugs/foreign-watermark.md)
+- [forged-policy-reports: a server's credential exhausts the trackers' heap](bugs/forged-policy-reports.md)
+- [gateway-udp-ready: a web gateway whose datagrams are dropped passes `/readyz`](bugs/gateway-udp-ready.md)
+- [occasional-redirect: a player that was redirected only once played on after a withdrawal](bugs/occasional-redirect.md)
+- [pass-exhausts-ids: a server's keys stop all publications for good](bugs/pass-exhausts-ids.md)
+- [policy-download-collapse: after a restore, followers' copies of the policy block admin writes](bugs/policy-download-collapse.md)
+- [readers-exhaust-heap: slow readers of the map ended a tracker](bugs/readers-exhaust-heap.md)
+- [refused-report-repeated: a report in a refused exchange counted twice](bugs/refused-report-repeated.md)
+- [refused-servers: a tracker's loss or added shards made a shard refuse servers](bugs/refused-servers.md)
+- [removed-lease-measures: an upgrade broke queries, and changed the cross-ISP share of earlier days](bugs/removed-lease-measures.md)
+- [repair-damaged-header: a full server never repairs a title file whose first block is damaged](bugs/repair-damaged-header.md)
+- [replaced-title-degrades: `status` exits with 3 for a day after a lost title has been replaced](bugs/replaced-title-degrades.md)
+- [report-exhausts-heap: a long savings report ended its tracker](bugs/report-exhausts-heap.md)
+- [retired-quorum: trackers that `node recover` has retired take the cluster back](bugs/retired-quorum.md)
+- [return-needs-cdn: a bypassed player could not return to healthy servers once the CDN was down](bugs/return-needs-cdn.md)
+- [slow-token-stays-starting: a page stayed in `starting` after a first token that took over 20 s](bugs/slow-token-stays-starting.md)
+- [status-after-remove: `status` fails for good once a removed tracker has stopped](bugs/status-after-remove.md)
+- [superseded-lost-write: the wrong one of two lost policy writes applies](bugs/superseded-lost-write.md)
+- [superseded-slow-report: the status page never showed a report that took over a minute](bugs/superseded-slow-report.md)
+- [unlimited-refused-reports: reports with a withdrawn title's pass had no rate limit](bugs/unlimited-refused-reports.md)
+- [watermark-lock-race: a tracker runs without watermarks if another starts at the same time](bugs/watermark-lock-race.md)
+- [late-https: a playing viewer turns to HTTPS only after 10 to 23 s](bugs/late-https.md)
+- [hung-cache-write: a hung disk halved the playback rate](bugs/hung-cache-write.md)
+- [relays-2: a stale `offered-until` skipped the restart hold](bugs/relays-2.md)
+- [outage-3: a dead pooled connection blocked descriptors for 20 s](bugs/outage-3.md)
 - [catalogue-download-collapse: after a restore, the followers' downloads never finished](bugs/catalogue-download-collapse.md)
 - [drained-peer-ids: a page without storage used up its user's new peer ids](bugs/drained-peer-ids.md)
 - [entry-suffix: a player got a rendition's playlist in place of the master playlist](bugs/entry-suffix.md)
@@ -310,7 +346,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [lost-undo: a restore revoked a user again, silently](bugs/lost-undo.md)
 - [repair-needs-second-copy: a server that has filled its disk never replaces a damaged title](bugs/repair-needs-second-copy.md)
 - [reserved-seed: a seed joins a leftover tracker during `cluster init`](bugs/reserved-seed.md)
-- [returned-revocation: a returning server revokes a user again after an acknowledged undo](bugs/returned-revocation.md)
 - [tracker-clock: a tracker whose clock is ahead refuses every viewer and reports ready](bugs/tracker-clock.md)
 - [jwks-refetch-rate: one user's tokens could open the outage grace for everyone](bugs/jwks-refetch-rate.md)
 - [expired-servers: a shard that has not heard its servers says that there is no source](bugs/expired-servers.md)
