@@ -11,7 +11,7 @@ Found by a model reading [server-search.md](../server-search.md). Without tracke
 **A failed attempt.** With every overloaded server in each pass of 7 s, the expected failure passed. A viewer then sent 512 overloaded servers 73 requests a second, against the promised 11, so it was removed.
 
 **Fixed while an account service is reachable.** It can tell the viewer what the viewer may not ask. A server's 404 now states its load. Without trackers, `ServerLoadProbe` asks a descriptor's servers for a missing piece, which takes no slot, and moves those with a free slot to the front.
-It asks in groups of 64 until eight are free, and each server at most every 1.5 s for all titles and viewers. A searching viewer gets a descriptor every 2 s. Descriptors of up to 64 servers are not probed.
+It asks until eight are free ([load-probe-threads](load-probe-threads.md)), and each server at most every 1.5 s for all titles and viewers. A searching viewer gets a descriptor every 2 s. Descriptors of up to 64 servers are not probed.
 
 The cost is up to 2,000 requests a second for each account service, and a connection and a thread for each server, if all of 3,000 servers are overloaded during an outage. That size was not run. A server of 0.4.0 keeps its position.
 

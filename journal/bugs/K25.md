@@ -30,7 +30,7 @@ It was not kept. It fails in the second layout, where no message can pass: the s
 
 The cost is a small file, and a lookup at the trackers for each server every 5 to 10 minutes, more often after its start. A report reaches a service once it asks one of those eight servers, which can take minutes in a fleet of hundreds. That size was not run.
 
-**Open.** A server whose titles have no other live server has nobody to tell: it cannot connect to the service, which does not know where to connect. The same holds if it has never reached a tracker with this release, if its address changes without a restart, or if its outgoing connections have another address than its listener.
+**Open.** A server whose titles have no other live server has nobody to tell: it cannot connect to the service, which does not know where to connect. The same holds if it has never reached a tracker with this release, if its address changes without a restart, or if NAT gives its outgoing connections another address than its listener. A dual-stack server announces only one family.
 Keep servers' addresses during an outage.
 
 **Tests.** `MovedServerTest` has a tracker, two servers and an account service, and `MovedServersTest` the checks. `ServerOperationTest.descriptorNamesTheAddressThatAServerTookDuringATrackerOutage`, with one server, is the expected failure.

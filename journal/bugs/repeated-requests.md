@@ -19,6 +19,6 @@ A lead from reading the fix of [outage-3](outage-3.md), which caused it. A real 
 
 **Why it stays.** Until its first response, a client sees the same from a hung backend and from a queue: an open connection, and silence. Behind a proxy, even the handshake is prompt in both cases.
 So any time after which it repeats is also a latency at which every new client doubles its load, and a service above half of its capacity then never returns below that latency. The regression test therefore allows no repetition within ten attempt delays, which is the whole timeout.
-A later repetition would pass the expected failure, and help no caller. The request ends after 20 s with an error that names the service and the timeout. A proxy's own timeout and health checks can tell the two cases apart.
+This is a trade-off: one repetition after about 15 s would help a caller, and callers that retry already repeat after 20 s. It is untried, and needs the throttled run above. The request ends after 20 s with an error that names the service and the timeout. A proxy's own timeout and health checks can tell the two cases apart.
 
 **Test.** `MultiAddressClientTest.slowServiceGetsNoRepetitionsFromANewClient` fails without the fix. The two tests of repetitions now pool a connection first, and still fail without repetitions. `firstRequestOutlastsAHungBackend` is the expected failure for the cost: a new client cannot tell a hung backend from an overloaded service, where a repetition caused this bug.

@@ -14,6 +14,7 @@ import com.sowatch.source.http.AnnouncedAddresses;
 import com.sowatch.source.http.PieceProtocol;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +45,7 @@ final class AddressAnnouncer implements AutoCloseable {
   private final CatalogueFollower catalogue;
   private final Supplier<AccessKeys> accessKeys;
   private final StoredCopy<Recipients> file;
-  private final DirectClient client = new DirectClient(STEP_INTERVAL);
+  private final DirectClient client;
   private @Nullable Recipients recipients;
   private boolean hasReachedTracker;
   private long refreshIntervalMs = STEP_INTERVAL.toMillis();
@@ -62,6 +63,9 @@ final class AddressAnnouncer implements AutoCloseable {
     this.admin = admin;
     this.catalogue = catalogue;
     this.accessKeys = accessKeys;
+    // Recipients record the request's source address, and a host may have several.
+    InetAddress host = address.toSocketAddress().getAddress();
+    client = new DirectClient(STEP_INTERVAL, host.isAnyLocalAddress() ? null : host);
     file =
         new StoredCopy<>(
             directory.resolve(".servers-" + serverId + ".gz"),

@@ -46,7 +46,13 @@ class MovedServerTest {
     await().atMost(TIMEOUT).until(() -> Files.exists(directory.resolve(".servers-1.gz")));
     single.stopTracker();
 
-    ContentServer moved = resources.push(roles.startServer());
+    // Unbound connections to the other server come from 127.0.0.1.
+    ContentServer moved =
+        resources.push(
+            roles.startServer(
+                1,
+                "health_address: 127.0.0.1:0",
+                Map.of("SOWATCH_SERVER_LISTEN_ADDRESS", "127.0.0.2:0")));
     first.close();
 
     await()

@@ -56,7 +56,8 @@ final class MovedServers {
 
   private ServerAddress updateAddress(ServerAddress server, CatalogueEntry entry) {
     Endpoint reported = reportedEndpointsById.get(server.serverId());
-    if (reported == null) {
+    // A dual-stack server has an entry for each family, and announces one address.
+    if (reported == null || reported.getFamily() != server.endpoint().getFamily()) {
       return server;
     }
     ServerAddress current = newAddressesByOld.getOrDefault(server, server);

@@ -3,6 +3,7 @@ package com.sowatch.server.account;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.ServerAddress;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,7 +20,7 @@ final class ServerLoadProbe {
   static final int INTERVAL_MS = 1_500;
   private static final int SILENT_INTERVAL_MS = 10_000;
 
-  /** No further group is probed once this many servers have a free slot. */
+  /** No further server is probed once this many servers have a free slot. */
   private static final int SUFFICIENT_FREE_COUNT = 8;
 
   private record Load(boolean hasFreeSlot, long nextProbeMs) {}
@@ -37,21 +38,18 @@ final class ServerLoadProbe {
 
   /** Sorts stably by the latest answers, and starts the due probes without waiting for them. */
   List<ServerAddress> sortServers(List<ServerAddress> servers, CatalogueEntry entry) {
-    if (servers.size() <= GROUP_SIZE) {
+    long nowMs = clockMs.getAsLong();
+    if (servers.size() <= GROUP_SIZE
+        || hasSufficientFreeServers(servers.subList(0, GROUP_SIZE), entry, nowMs)) {
       return servers;
     }
-    long nowMs = clockMs.getAsLong();
     List<ServerAddress> sorted = new ArrayList<>(servers.size());
     List<ServerAddress> others = new ArrayList<>();
     int index = 0;
     while (index < servers.size() && sorted.size() < SUFFICIENT_FREE_COUNT) {
       int endIndex = Math.min(servers.size(), index + GROUP_SIZE);
       for (ServerAddress server : servers.subList(index, endIndex)) {
-        Load load = loadsByServer.get(server);
-        (load == null || load.hasFreeSlot ? sorted : others).add(server);
-        if (load == null || nowMs >= load.nextProbeMs) {
-          startProbe(server, entry, nowMs);
-        }
+        (checkFreeSlot(server, entry, nowMs) ? sorted : others).add(server);
       }
       index = endIndex;
     }
@@ -65,6 +63,30 @@ final class ServerLoadProbe {
     if (!loadsByServer.isEmpty()) {
       loadsByServer.clear();
     }
+  }
+
+  /** Asks in one order for all descriptors, so that they share a small part of an idle fleet. */
+  private boolean hasSufficientFreeServers(
+      List<ServerAddress> group, CatalogueEntry entry, long nowMs) {
+    List<ServerAddress> ordered = new ArrayList<>(group);
+    // A hash, since ids may follow locations.
+    ordered.sort(Comparator.comparingLong(server -> server.serverId() * 0x9e3779b97f4a7c15L));
+    int freeCount = 0;
+    for (ServerAddress server : ordered) {
+      if (checkFreeSlot(server, entry, nowMs) && ++freeCount == SUFFICIENT_FREE_COUNT) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the latest answer, and starts a probe if one is due. */
+  private boolean checkFreeSlot(ServerAddress server, CatalogueEntry entry, long nowMs) {
+    Load load = loadsByServer.get(server);
+    if (load == null || nowMs >= load.nextProbeMs) {
+      startProbe(server, entry, nowMs);
+    }
+    return load == null || load.hasFreeSlot;
   }
 
   private void startProbe(ServerAddress server, CatalogueEntry entry, long nowMs) {

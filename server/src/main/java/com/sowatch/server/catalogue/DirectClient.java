@@ -6,6 +6,7 @@ import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.source.http.PieceProtocol;
 import com.sowatch.source.tls.PinnedTls;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -13,9 +14,16 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests on the direct path of servers that have a key fingerprint. Thread-safe. */
 public final class DirectClient implements AutoCloseable {
+  /** By default, each server's client would keep its own pool of threads. */
+  private static final Executor EXECUTOR =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("direct-client").daemon().factory());
+
   /** Each has a thread, so an unused one is shut down, once its requests have ended. */
   private final Cache<KeyFingerprint, HttpClient> clients =
       CacheBuilder.newBuilder()
@@ -25,9 +33,16 @@ public final class DirectClient implements AutoCloseable {
           .build();
 
   private final Duration connectTimeout;
+  private final @Nullable InetAddress localAddress;
 
   public DirectClient(Duration connectTimeout) {
+    this(connectTimeout, null);
+  }
+
+  /** Connects from {@code localAddress}, or from the routing table's choice if that is null. */
+  public DirectClient(Duration connectTimeout, @Nullable InetAddress localAddress) {
     this.connectTimeout = connectTimeout;
+    this.localAddress = localAddress;
   }
 
   public static HttpRequest.Builder createRequest(ServerAddress server, String path, String pass) {
@@ -53,6 +68,8 @@ public final class DirectClient implements AutoCloseable {
     return HttpClient.newBuilder()
         .version(HttpClient.Version.HTTP_1_1)
         .connectTimeout(connectTimeout)
+        .localAddress(localAddress)
+        .executor(EXECUTOR)
         .sslContext(PinnedTls.createJdkContext(fingerprint))
         .build();
   }

@@ -9,6 +9,7 @@ import com.sowatch.protocol.Title;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,5 +37,20 @@ class MovedServersTest {
 
     assertThat(moves.updateAddresses(servers, entry).getFirst().endpoint().port())
         .isEqualTo(expectedPort);
+  }
+
+  @Test
+  void reportStartsNoCheckOfTheOtherFamilysAddress() {
+    var entry = new CatalogueEntry("film", new Title(1, 5, 5, 1_000), "0".repeat(64));
+    List<ServerAddress> servers = List.of(new ServerAddress(7, Endpoint.parse("[::1]:1")));
+    var moves =
+        new MovedServers(
+            (_, _) -> true,
+            () -> {
+              throw new AssertionError("only a check reads the clock");
+            });
+    moves.recordReports(Map.of(7L, Endpoint.parse("127.0.0.1:1")));
+
+    assertThat(moves.updateAddresses(servers, entry)).isEqualTo(servers);
   }
 }

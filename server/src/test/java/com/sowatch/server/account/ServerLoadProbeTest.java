@@ -8,12 +8,14 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ServerLoadProbeTest {
@@ -59,13 +61,27 @@ class ServerLoadProbeTest {
   }
 
   @Test
-  void freeServersKeepTheirOrderAndOnlyTheFirstGroupIsProbed() {
+  void descriptorsOfAllLocationsShareAQuarterOfAnIdleFleet() {
+    loadPercentById = _ -> 0;
+
+    for (int index = 0; index < SERVERS.size() - ServerLoadProbe.GROUP_SIZE; index++) {
+      probe.sortServers(SERVERS.subList(index, SERVERS.size()), ENTRY);
+    }
+
+    await().during(Duration.ofMillis(200)).until(() -> requestCounts.size() <= SERVERS.size() / 4);
+  }
+
+  @Test
+  void freeServersKeepTheirOrderAndOnlyEightAreProbed() {
     loadPercentById = _ -> 0;
 
     probe.sortServers(SERVERS, ENTRY);
-    await().until(() -> requestCounts.size() >= ServerLoadProbe.GROUP_SIZE);
+    await().until(() -> requestCounts.size() >= 8);
 
     assertThat(probe.sortServers(SERVERS, ENTRY)).isEqualTo(SERVERS);
-    assertThat(requestCounts).hasSize(ServerLoadProbe.GROUP_SIZE);
+    List<ServerAddress> reordered = SERVERS.subList(0, ServerLoadProbe.GROUP_SIZE).reversed();
+    probe.sortServers(
+        Stream.concat(reordered.stream(), SERVERS.stream().skip(reordered.size())).toList(), ENTRY);
+    assertThat(requestCounts).hasSize(8);
   }
 }

@@ -53,6 +53,7 @@ public final class RangeReader implements AutoCloseable {
   private final long start;
   private final long end;
   private int maxRequestCount = MAX_REQUEST_COUNT;
+  private boolean hasFailedRequest;
   private volatile boolean isClosed;
   private int openedCount;
   private long outstandingBytes;
@@ -140,8 +141,8 @@ public final class RangeReader implements AutoCloseable {
   }
 
   /**
-   * An origin that has answered other parts may limit concurrent requests. If so, this halves them,
-   * and replaces the requests from {@code failedIndex} on, which may count toward that limit.
+   * An origin that has answered other parts may limit concurrent requests. If so, this reduces
+   * them, and replaces the requests from {@code failedIndex} on, which may count toward that limit.
    */
   private boolean tryReduceOverlap(int failedIndex) throws InterruptedIOException {
     if (maxRequestCount == 1) {
@@ -154,9 +155,13 @@ public final class RangeReader implements AutoCloseable {
       part.request.close();
       parts.set(index, createPart(part.file, part.url));
     }
+    // A limit that only small files have exceeded may allow the usual overlap.
+    if (openedCount - failedIndex <= maxRequestCount) {
+      maxRequestCount /= 2;
+    }
+    hasFailedRequest = true;
     openedCount = failedIndex;
     outstandingBytes = 0;
-    maxRequestCount /= 2;
     return hasAnswered && !isClosed;
   }
 
@@ -171,9 +176,7 @@ public final class RangeReader implements AutoCloseable {
   }
 
   private int getRequestLimit(Part next, int currentIndex) {
-    return currentIndex > 0
-            && maxRequestCount == MAX_REQUEST_COUNT
-            && next.file.length() <= MAX_SMALL_FILE_BYTES
+    return currentIndex > 0 && !hasFailedRequest && next.file.length() <= MAX_SMALL_FILE_BYTES
         ? MAX_SMALL_FILE_REQUEST_COUNT
         : maxRequestCount;
   }

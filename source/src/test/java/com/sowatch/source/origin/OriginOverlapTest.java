@@ -74,6 +74,25 @@ class OriginOverlapTest {
   }
 
   @Test
+  @Timeout(60)
+  void refusalAmong32RequestsLeavesAnOverlapOfSix() throws IOException {
+    Set<String> requestedPaths = ConcurrentHashMap.newKeySet();
+    var repetitions = new Phaser(6);
+    startOrigin(exchange -> {
+      String path = exchange.getRequestURI().getPath();
+      if (!requestedPaths.add(path)) {
+        repetitions.arriveAndAwaitAdvance();
+      } else if (path.equals("/9")) {
+        exchange.sendResponseHeaders(503, -1);
+        return;
+      }
+      sendFile(exchange);
+    });
+
+    assertThat(readFiles(33)).hasSize(33).isSorted();
+  }
+
+  @Test
   @ExpectedFailure("small-origin-files")
   void blockOfEmptySubtitlesArrivesWithinTheDeadline() throws IOException {
     startOrigin(exchange -> {
