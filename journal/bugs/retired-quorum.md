@@ -14,8 +14,8 @@ Left without a leader, the retired tracker follows the survivor, saves its own w
 
 **A first attempt** reacted only to the requests of a group. A retired quorum that has dropped the survivor sends none, but its control leader still polls it.
 
-**Cost.** One lookup in a set for each request between trackers. If an operator names trackers as lost that are only cut off, the recovered side now always wins once they meet.
+**Cost.** One lookup in a set for each request between trackers. If an operator names trackers as lost that are only cut off, the recovered side now wins once they meet, unless the other side has [removed it too](mutual-retirement.md).
 
-**Limits.** Until they meet, the retired trackers acknowledge writes, as in [leftover-writes](leftover-writes.md): to them the survivor is just dead. A survivor without a control leader can still adopt their table.
+**Limits.** Until they meet, the retired trackers acknowledge writes, as in [leftover-writes](leftover-writes.md): to them the survivor is just dead. A survivor without a control leader [adopted their table](survivor-follows-retired.md) even after this fix.
 
 **Tests.** `RestartTest.retiredNodesThatElectALeaderCannotReplaceTheSurvivorsLog`, and `restore/retired_trackers_restart` with its variants. Without the fix, the script lost the write in 2 of 3 runs with a restart.

@@ -108,6 +108,7 @@ public final class ControlPlane implements AutoCloseable {
     host.setNodeIdOwnership(() -> !layout.hasValue() || duplicates.ownsNodeId());
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);
     host.setRemovedNodes(announcer::isRemovedNode);
+    store.setRemovedNodes(announcer::isRemovedNode);
     retiredNodes = new RetiredNodes(rpc);
     var seeds = new Seeds(settings, store, rpc, this::findData);
     founder = new ClusterFounder(store, seeds);

@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,7 @@ public final class ControlStore implements AutoCloseable {
   private volatile boolean hasSaveFailed;
 
   private volatile int lastLeaderId = Replica.NO_LEADER;
+  private volatile IntPredicate isRemovedNode = _ -> false;
 
   /** The reads and writes of one attempt at a transaction. */
   public final class Draft {
@@ -254,6 +256,10 @@ public final class ControlStore implements AutoCloseable {
     tasks.forEach(RepeatingTask::start);
   }
 
+  void setRemovedNodes(IntPredicate newIsRemovedNode) {
+    isRemovedNode = newIsRemovedNode;
+  }
+
   ReadBarrier getBarrier() {
     return barrier;
   }
@@ -428,6 +434,13 @@ public final class ControlStore implements AutoCloseable {
     TermHistory own = TermHistory.fromTable(copy);
     long startRevision = own.revision();
     ControlServer.FetchResponse response = fetchPage(nodeId, startRevision, waitsForChange);
+    // The nodes that a forced recovery has retired may lead the epoch that it ended.
+    if (ControlTable.getEpoch(response.page().tableRevision())
+            < ControlTable.getEpoch(startRevision)
+        && isRemovedNode.test(nodeId)) {
+      lastLeaderId = Replica.NO_LEADER;
+      return null;
+    }
     lastLeaderId = response.isLeader() ? nodeId : Replica.NO_LEADER;
     if (response.isLeader()) {
       contactIndex.set(0);
