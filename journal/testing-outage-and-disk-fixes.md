@@ -39,3 +39,5 @@ This work changed two tests, which nobody else has reviewed. `MovedServerTest` n
 - Behind NAT, a timeout at a server's public address may let its private address replace it.
 - K24 has no test on separate processes, and neither fix has one with servers of 0.4.0.
 - The marker of relays-2 is never deleted, so each temporary state directory leaves an inode until the reboot.
+
+Another model read the changes to `MovedServerTest` and `ServerLoadProbeTest`. Both are stricter: the server moves to another address, and fewer probes are allowed.

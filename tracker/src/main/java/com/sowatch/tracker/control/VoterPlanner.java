@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.protocol.Timing;
 import com.sowatch.replication.ReplicaStatus;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +20,9 @@ final class VoterPlanner {
 
   /** An entry must be on two disks to survive the loss of one. */
   private static final int MIN_VOTER_COUNT = 2;
+
+  /** The lost leases have expired by then, so an empty shard assigns no slot twice. */
+  private static final long EMPTY_START_DELAY_MS = Timing.LEASE_MS + Timing.DRIFT_MARGIN_MS;
 
   private record ReplicaKey(String groupId, int nodeId) {}
 
@@ -95,7 +99,7 @@ final class VoterPlanner {
     emptySinceMs.keySet().retainAll(groups);
     Map<Placement, List<Integer>> starts = new LinkedHashMap<>();
     for (Placement group : groups) {
-      if (nowMs - emptySinceMs.computeIfAbsent(group, _ -> nowMs) >= timeoutMs) {
+      if (nowMs - emptySinceMs.computeIfAbsent(group, _ -> nowMs) >= EMPTY_START_DELAY_MS) {
         starts.put(group, group.getHostIds());
       }
     }

@@ -2,6 +2,7 @@ package com.sowatch.tracker.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.core.assignment.LeaseLedger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -95,8 +96,8 @@ class VoterPlannerTest extends ModelCluster {
     Placement shard = layout.getShards().getFirst();
     shard.getHostIds().forEach(nodeId -> recoveringGroupIds.put(nodeId, shard.groupId()));
     assertThat(planner.planEmptyStarts(createView(), 0)).isEmpty();
-    assertThat(planner.planEmptyStarts(createView(), TIMEOUT_MS - 1)).isEmpty();
-    assertThat(planner.planEmptyStarts(createView(), TIMEOUT_MS))
+    assertThat(planner.planEmptyStarts(createView(), LeaseLedger.CHARGED_MS - 1)).isEmpty();
+    assertThat(planner.planEmptyStarts(createView(), LeaseLedger.CHARGED_MS))
         .isEqualTo(Map.of(shard, shard.getHostIds()));
 
     for (int nodeId : layout.getMemberIds()) {
@@ -109,8 +110,8 @@ class VoterPlannerTest extends ModelCluster {
   }
 
   private void assertNoEmptyStart(ClusterView view) {
-    assertThat(planner.planEmptyStarts(view, 2 * TIMEOUT_MS)).isEmpty();
-    assertThat(planner.planEmptyStarts(view, 4 * TIMEOUT_MS)).isEmpty();
+    assertThat(planner.planEmptyStarts(view, 2 * LeaseLedger.CHARGED_MS)).isEmpty();
+    assertThat(planner.planEmptyStarts(view, 4 * LeaseLedger.CHARGED_MS)).isEmpty();
   }
 
   private Map<Placement, List<Integer>> runPlanner(long nowMs) {
