@@ -210,11 +210,14 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Testing the fixes of pages, moves and the queue detector](testing-page-and-move-fixes.md)
 - [Testing the fixes of the trackers' replication](testing-replication-fixes.md)
 - [Testing the fixes of the reports](testing-report-fixes.md)
+- [Testing the fixes for tracker outages, blocked UDP and viewers' disks](testing-outage-and-disk-fixes.md)
+- [Testing the fix of retired-quorum](testing-retired-quorum-fixes.md)
 
 ## Bugs
 
 ### Open
 
+- [mutual-retirement: two clusters remain after both sides of a partition have removed each other](bugs/mutual-retirement.md)
 - [outage-retry-rate: an outage of the trackers raises the clients' send rate by over half](bugs/outage-retry-rate.md)
 - [queued-overload: behind a queue of seconds, a lasting overload leaves requests unanswered](bugs/queued-overload.md)
 - [slow-handshake: two browsers whose handshake is slow share nothing](bugs/slow-handshake.md)
@@ -268,6 +271,11 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Fixed
 
+- [announced-family: a server's restart without trackers removed it from IPv6 descriptors](bugs/announced-family.md)
+- [announcement-source: a host with several addresses announced the wrong one](bugs/announcement-source.md)
+- [load-probe-threads: a tracker outage made an account service probe a whole idle fleet](bugs/load-probe-threads.md)
+- [subtitle-overlap: an origin's limit on concurrent requests doubled a subtitle's wait](bugs/subtitle-overlap.md)
+- [survivor-follows-retired: a survivor that restarts adopts the table of the trackers that it retired](bugs/survivor-follows-retired.md)
 - [drill-on-removed-address: a drill on a removed tracker's machine blocks production's admin writes](bugs/drill-on-removed-address.md)
 - [entry-changes: an open player got another rendition's segments after the page joined again](bugs/entry-changes.md)
 - [foreign-watermark: one tracker's watermark vouches for another's old disk](bugs/foreign-watermark.md)
