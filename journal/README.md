@@ -271,6 +271,7 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Fixed
 
+- [watermark-orphan-race: another tracker's start deleted the directory that one was opening](bugs/watermark-orphan-race.md)
 - [announced-family: a server's restart without trackers removed it from IPv6 descriptors](bugs/announced-family.md)
 - [announcement-source: a host with several addresses announced the wrong one](bugs/announcement-source.md)
 - [load-probe-threads: a tracker outage made an account service probe a whole idle fleet](bugs/load-probe-threads.md)

@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ import org.slf4j.LoggerFactory;
  * not a reboot, and no backup of a disk includes it.
  *
  * <pre>
+ * /dev/shm/sowatch-USER/lock               held while a process opens its directory
  * /dev/shm/sowatch-USER/ID.link            a symbolic link to the data directory
  * /dev/shm/sowatch-USER/ID/lock
  * /dev/shm/sowatch-USER/ID/GROUP.NODE.watermark
@@ -40,6 +43,11 @@ public final class WatermarkDirectory implements AutoCloseable {
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rwx------");
   private static final String LINK_SUFFIX = ".link";
+
+  /** A paused process must not keep another from starting. */
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(2);
 
   /** The owner locks both bytes. Others test only the second, so that the first stays available. */
   private static final int OWNER_LOCK_OFFSET = 0;
@@ -72,8 +80,7 @@ public final class WatermarkDirectory implements AutoCloseable {
   static synchronized WatermarkDirectory open(Path dataDirectory) {
     Path directory = getPath(dataDirectory);
     FileChannel lockFile = null;
-    try {
-      createUserDirectory();
+    try (FileChannel _ = lockUserDirectory()) {
       Path link = Path.of(directory + LINK_SUFFIX);
       if (!Files.isSymbolicLink(link)) {
         Files.createSymbolicLink(link, dataDirectory);
@@ -108,6 +115,25 @@ public final class WatermarkDirectory implements AutoCloseable {
     synchronized (WatermarkDirectory.class) {
       IOUtils.closeQuietly(lockFile);
       LOCKED_DIRECTORIES.remove(directory);
+    }
+  }
+
+  /** Keeps another process from deleting, as an orphan, the directory that this one is opening. */
+  private static FileChannel lockUserDirectory() throws IOException {
+    createUserDirectory();
+    FileChannel file = FileChannel.open(USER_DIRECTORY.resolve("lock"), CREATE, WRITE);
+    try {
+      long deadlineNs = System.nanoTime() + LOCK_TIMEOUT.toNanos();
+      while (file.tryLock() == null) {
+        if (System.nanoTime() - deadlineNs > 0) {
+          throw new IOException("another process has locked it for " + LOCK_TIMEOUT);
+        }
+        LockSupport.parkNanos(LOCK_POLL_INTERVAL.toNanos());
+      }
+      return file;
+    } catch (IOException e) {
+      IOUtils.closeQuietly(file);
+      throw e;
     }
   }
 
